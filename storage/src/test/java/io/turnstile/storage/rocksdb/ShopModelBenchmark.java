@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.rocksdb.CompactRangeOptions;
@@ -37,9 +38,7 @@ public final class ShopModelBenchmark {
   /** False keeps all relations in the default family. */
   private static final boolean HAS_FAMILIES = !Boolean.getBoolean("oneFamily");
 
-  private static final boolean IS_LEVELED = Boolean.getBoolean("leveled");
   private static final boolean HAS_BUSY_FAMILY = !Boolean.getBoolean("noBusyFamily");
-  private static final boolean HAS_COMPRESSED_ROWS = Boolean.getBoolean("compressedRows");
   private static final long FLUSH_LOG_BYTES =
       Long.getLong(
               "flushLogMiB",
@@ -50,7 +49,7 @@ public final class ShopModelBenchmark {
 
   private static final int SHARD_COUNT = 16;
   private static final int NODE_COUNT = 12;
-  private static final int LOG_BYTES_PER_TRANSACTION = 465;
+  private static final int LOG_BYTES_PER_TRANSACTION = 420;
   private static final double TRANSACTIONS_PER_SECOND = 40_000.0 / SHARD_COUNT / SCALE;
   private static final int TRANSACTIONS_PER_READ_ROUND = 2500;
   private static final String TABLE_OPTION = "block_based_table_factory";
@@ -61,9 +60,7 @@ public final class ShopModelBenchmark {
   private final ShardEngine engine;
   private final ShopShard shop =
       new ShopShard(
-          NODE_BYTES / SHARD_COUNT / SCALE / ShopShard.STORED_ORDER_BYTES,
-          62_500 / SCALE,
-          HAS_COMPRESSED_ROWS);
+          NODE_BYTES / SHARD_COUNT / SCALE / ShopShard.STORED_ORDER_BYTES, 62_500 / SCALE);
   private final ThreadUsage usage = new ThreadUsage();
   private final Map<String, Long> readNanosByName = new LinkedHashMap<>();
   private long transactionCount;
@@ -85,6 +82,7 @@ public final class ShopModelBenchmark {
     if (new SystemDisk().exists(root)) {
       throw new IllegalArgumentException("directory=" + root + " already exists");
     }
+    new SystemDisk().createDirectories(root);
     try (var factory =
         new RocksDbEngineFactory(
             root.resolve("native"), 1 << 20, ShopModelBenchmark::createSettings)) {
@@ -107,7 +105,7 @@ public final class ShopModelBenchmark {
                 sizes.narrowBaseLevelBytes() / SCALE,
                 HAS_FAMILIES ? sizes.minMoveBytes() / SCALE : Long.MAX_VALUE,
                 HAS_BUSY_FAMILY ? sizes.maxBusyBytes() / SCALE : 1,
-                IS_LEVELED ? Long.MAX_VALUE : sizes.minTieredBytes() / SCALE),
+                Long.getLong("minTieredBytes", sizes.minTieredBytes()) / SCALE),
             ShopModelBenchmark::getOverrides);
     // The model waits for each compaction, so the pacer would only slow it down.
     settings.getPacer().setBacklog(Path.of("model"), new CompactionPacer.Backlog(0, 100));
@@ -116,6 +114,10 @@ public final class ShopModelBenchmark {
 
   private static Map<String, String> getOverrides(Family family) {
     Map<String, String> overrides = new HashMap<>();
+    if (SCALE > 1) {
+      // See ShopShard.ORDER_BYTES.
+      overrides.put("compression_opts", "{level=1}");
+    }
     for (String prefix : List.of("all.", family.name().toLowerCase(Locale.ROOT) + ".")) {
       for (String name : System.getProperties().stringPropertyNames()) {
         if (name.startsWith(prefix)) {
@@ -181,6 +183,7 @@ public final class ShopModelBenchmark {
     Map<Path, Long> startFiles = listFiles();
     long startCompactedBytes = usage.getCompactedBytes();
     long startBackgroundNanos = usage.getBackgroundNanos();
+    Map<String, Double> startTotals = readLevelTotals();
     readNanosByName.clear();
     long flushTransactionCount = FLUSH_LOG_BYTES / LOG_BYTES_PER_TRANSACTION / SHARD_COUNT / SCALE;
     long count = (long) (INTERVAL_SECONDS * TRANSACTIONS_PER_SECOND);
@@ -211,13 +214,38 @@ public final class ShopModelBenchmark {
         (name, nanos) ->
             System.out.printf(" %sMicros=%.1f", name, nanos / 1e3 * NODE_COUNT / count));
     System.out.println();
-    for (Family family : Boolean.getBoolean("statistics") ? Family.values() : new Family[0]) {
-      ShardDatabase database = base.getDatabase();
-      System.out.println(
-          database
-              .rocksDb()
-              .getProperty(database.getHandle(family), "rocksdb.cfstats-no-file-histogram"));
+    if (Boolean.getBoolean("statistics")) {
+      readLevelTotals()
+          .forEach(
+              (name, total) -> {
+                double increase = (total - startTotals.getOrDefault(name, 0.0)) / count;
+                if (increase > 0) {
+                  System.out.printf(" %s=%.1f", name, increase);
+                }
+              });
+      System.out.println();
     }
+  }
+
+  /** Returns the bytes written to each level so far, and the microseconds of CPU time for them. */
+  private Map<String, Double> readLevelTotals() throws RocksDBException {
+    Map<String, Double> totals = new TreeMap<>();
+    ShardDatabase database = base.getDatabase();
+    for (Family family : Family.values()) {
+      database
+          .rocksDb()
+          .getMapProperty(database.getHandle(family), "rocksdb.cfstats")
+          .forEach(
+              (name, value) -> {
+                String prefix = family + name.replaceAll("^compaction|\\w+$", "");
+                if (name.endsWith(".WriteGB")) {
+                  totals.put(prefix + "bytes", Double.parseDouble(value) * (1 << 30));
+                } else if (name.endsWith(".CompMergeCPU")) {
+                  totals.put(prefix + "micros", Double.parseDouble(value) * 1e6);
+                }
+              });
+    }
+    return totals;
   }
 
   private void runReads() {

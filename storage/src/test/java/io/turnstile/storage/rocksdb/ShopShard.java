@@ -1,7 +1,5 @@
 package io.turnstile.storage.rocksdb;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
@@ -11,7 +9,6 @@ import io.turnstile.storage.ShardEngine;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -19,10 +16,15 @@ import java.util.UUID;
 /** Generates the writes and reads that the workload's mix {@code shop} causes in one shard. */
 final class ShopShard {
   /** The size in table files of an order, with its index entries and its share of a customer. */
-  static final int STORED_ORDER_BYTES = 465;
+  static final int STORED_ORDER_BYTES = 391;
 
-  /** The mean size of an order that ZSTD has compressed alone, with a trained dictionary. */
-  private static final int COMPRESSED_ROW_BYTES = 379;
+  /**
+   * A row of these sizes takes the 332 bytes in a table file without a dictionary that a real order
+   * takes with one. A dictionary would be up to an eighth of a scaled file.
+   */
+  private static final int ORDER_BYTES = 590;
+
+  private static final int RANDOM_ORDER_BYTES = 307;
 
   private static final int SEATS = 100;
   private static final int HOLDS = 101;
@@ -41,14 +43,11 @@ final class ShopShard {
   private final int[] holdCounts = new int[WRITER_COUNT];
   private final long loadedOrderCount;
   private final int seatCount;
-  private final boolean hasCompressedRows;
   private long orderCount;
 
-  /** With {@code hasCompressedRows}, random bytes stand for rows that their origin compresses. */
-  ShopShard(long loadedOrderCount, int seatCount, boolean hasCompressedRows) {
+  ShopShard(long loadedOrderCount, int seatCount) {
     this.loadedOrderCount = loadedOrderCount;
     this.seatCount = seatCount;
-    this.hasCompressedRows = hasCompressedRows;
   }
 
   boolean isLoaded() {
@@ -140,34 +139,10 @@ final class ShopShard {
   }
 
   private Mutation createOrderRow(long number) {
-    var row = new BinaryWriter(1024);
-    row.writeInt((int) number);
-    if (hasCompressedRows) {
-      row.writeRaw(createRandomBytes(COMPRESSED_ROW_BYTES - 4), 0, COMPRESSED_ROW_BYTES - 4);
-    } else {
-      row.writeBytes(createRandomBytes(26));
-      var text =
-          new StringBuilder(
-                  "Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/")
-              .append(random.nextInt(100, 140))
-              .append(".0.")
-              .append(random.nextInt(7000))
-              .append(".0 Safari/537.36tok_")
-              .append(Base64.getEncoder().encodeToString(createRandomBytes(45)));
-      int seat = random.nextInt(40_000);
-      for (int i = random.nextInt(2, 6); i > 0; i--) {
-        text.append(",{\"seat\":")
-            .append(seat++)
-            .append(",\"price\":7500,\"id\":\"")
-            .append(new UUID(random.nextLong(), random.nextLong()))
-            .append("\",\"barcode\":\"")
-            .append(Base64.getEncoder().encodeToString(createRandomBytes(39)), 0, 50)
-            .append("\"}");
-      }
-      row.writeBytes(text.toString().getBytes(US_ASCII));
-    }
-    return new Mutation(
-        Mutation.Kind.PUT, appendOrderId(KeyLayout.startKey(ORDERS), number), row.toByteArray());
+    byte[] key = appendOrderId(KeyLayout.startKey(ORDERS), number);
+    Mutation row = createPut(key, ORDER_BYTES, RANDOM_ORDER_BYTES);
+    ByteBuffer.wrap(row.value()).putInt((int) number);
+    return row;
   }
 
   private Mutation createPut(byte[] key, int sizeBytes, int randomByteCount) {
