@@ -93,6 +93,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [A sorted write buffer in front of RocksDB](write-buffer.md)
 - [Compaction that leaves static rows alone](compaction.md)
 - [Compaction, compression and filters](rocksdb-settings.md)
+- [The bytes of a snapshot: packed tokens and dictionaries](stored-bytes.md)
 - [Table files at 2 TB, and with many tables](table-files.md)
 - [Row pages: often read ranges without RocksDB](row-pages.md)
 - [Scans over deleted rows](deleted-rows.md)

@@ -41,7 +41,7 @@ The blob rows' reads omit their decompression, and the origin's 8 us to compress
 
 **Tiered table files.** Time to serve is bytes over the link's rate. At 2 TB and 10 Gbit/s, in hour 12, an empty join would take 32 minutes with table files and 36 with blob files that are never collected. A node that missed an hour would fetch for 75 s and 66 s.
 Blob files would win only if returning nodes outnumbered empty ones thirty to one, and with collection they fetch no less. At 5.3 GB an empty join copies 14 to 31% more.
-**The price is throughput:** blob files would save a quarter of the reads and 40% of the background work there. They are options of the benchmark; the product's inventory does not know them.
+**The price is throughput:** blob files would save a quarter of the reads and 40% of the background work there. The benchmark of commit 8d3fafae has them as options; the product's inventory does not know them.
 
 Commit 8b6d8212 has the first version. Below 8 GiB in a shard there are too few levels for tiers to gain, by calculation, so RocksDB's leveled compaction stays there. It also takes over if level 0 overflows, because only it can stall writes.
 

@@ -90,7 +90,7 @@ public final class CompressionBenchmark {
   private static void measureVariant(Path directory, String variant, List<Entry> entries)
       throws RocksDBException {
     Map<String, String> values = new HashMap<>(Map.of("target_file_size_base", "16777216"));
-    for (String option : variant.split(" ")) {
+    for (String option : variant.split(" ", -1)) {
       String[] nameAndValue = option.split("=", 2);
       if (nameAndValue.length == 2) {
         values.put(nameAndValue[0], nameAndValue[1]);
