@@ -60,7 +60,7 @@ final class ShardMaintenance {
           if (isServing.getAsBoolean()) {
             scrubber.runStep(applier.getShards(), diskBytes, isSource.getAsBoolean());
           } else {
-            applier.getShards().forEach(shard -> runShardTask(shard, shard.getEngine()::warmCache));
+            applier.getShards().forEach(ShardMaintenance::warmCache);
           }
         });
   }
@@ -77,6 +77,15 @@ final class ShardMaintenance {
     } catch (ShardException e) {
       logger.debug("A task failed on shardIndex={}", shard.getIndex(), e);
       applier.reportFailure(shard, e);
+    }
+  }
+
+  /** Its reads are optional, so a damaged block must not close what can be the only copy. */
+  private static void warmCache(Shard shard) {
+    try {
+      shard.getEngine().warmCache();
+    } catch (ShardException e) {
+      logger.debug("The cache of shardIndex={} was not warmed", shard.getIndex(), e);
     }
   }
 
