@@ -99,7 +99,7 @@ public interface ShardEngine extends AutoCloseable {
   /** Starts housekeeping, or throws a background failure. It is called about once a second. */
   default void runMaintenance() {}
 
-  /** Returns whether a background compaction or flush has failed since the engine was opened. */
+  /** Returns whether a failed compaction or flush has made the engine read-only. */
   default boolean hasBackgroundError() {
     return false;
   }

@@ -4,10 +4,13 @@ import static io.turnstile.storage.rocksdb.ColumnFamilyTest.createKey;
 import static io.turnstile.storage.rocksdb.ColumnFamilyTest.createPut;
 import static io.turnstile.storage.rocksdb.ColumnFamilyTest.getKeys;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.log.Mutation;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ShardEngine;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileMetaData;
 
 /** A table of 4 MB, with sizes at which that is large. */
 final class TieredCompactionTest {
@@ -145,6 +149,25 @@ final class TieredCompactionTest {
     engine.runMaintenance();
     waitUntil(() -> listLevels().getFirst().files().size() < 8);
     checkRows();
+  }
+
+  /** The store reopens a shard without compaction only if the engine reports this. */
+  @Test
+  void reportsABackgroundErrorAfterReadingADamagedBlock() throws IOException {
+    for (int i = 0; i < 8; i++) {
+      writeAndFlush(List.of(createPut(TABLE_ID, 0, ROW_BYTES, random)));
+    }
+    SstFileMetaData input = listLevels().getFirst().files().getFirst();
+    Path path = Path.of(input.path(), input.fileName());
+    byte[] bytes = Files.readAllBytes(path);
+    bytes[ROW_BYTES / 2] ^= 1;
+    Files.write(path, bytes);
+    assertThat(engine.hasBackgroundError()).isFalse();
+
+    runCompactions();
+
+    assertThatThrownBy(engine::runMaintenance).hasMessageContaining("checksum mismatch");
+    assertThat(engine.hasBackgroundError()).isTrue();
   }
 
   private void compactWideRows() throws RocksDBException {
