@@ -115,6 +115,41 @@ final class RepairSimulationTest {
     waitUntilAllServeAndCommit();
   }
 
+  @Test
+  void scrubDoesNotRestartARepairThatBeginsDuringItsProbe() {
+    List<SimulatedNode> nodes = startNodes(3);
+    SimulatedNode damaged = listFollowers().getFirst();
+    long restartCount = getStatus(damaged).copyRestartCount();
+    damageShardUntilScrubReports(damaged);
+    // The scrub's report waits for an offer of another node.
+    List<SimulatedNode> others = nodes.stream().filter(node -> !node.equals(damaged)).toList();
+    others.forEach(node -> node.getProcess().setPaused(true));
+
+    var _ = damaged.runCommand(core -> reportDamage(damaged, core));
+    simulation.runUntil(() -> !damaged.isServing(), TIMEOUT);
+    others.forEach(node -> node.getProcess().setPaused(false));
+
+    waitUntil(damaged::isServing);
+    assertThat(getStatus(damaged).copyRestartCount()).isEqualTo(restartCount + 1);
+    simulation.await(verifyTableFiles(damaged));
+  }
+
+  @Test
+  void checkpointDoesNotRestartARepairThatTheScrubHasBegun() {
+    var _ = startNodes(3);
+    SimulatedNode damaged = listFollowers().getFirst();
+    long restartCount = getStatus(damaged).copyRestartCount();
+    damageShardUntilScrubReports(damaged);
+    simulation.runUntil(() -> !damaged.isServing(), TIMEOUT);
+
+    CompletableFuture<?> checkpoint = damaged.runCommand(core -> reportDamage(damaged, core));
+
+    waitUntil(damaged::isServing);
+    assertThat(checkpoint.exceptionNow()).hasMessageContaining("a file is unreadable");
+    assertThat(getStatus(damaged).copyRestartCount()).isEqualTo(restartCount + 1);
+    simulation.await(verifyTableFiles(damaged));
+  }
+
   /** Release 0.3.0 left only the identity's flag on such nodes. */
   @Test
   void shardsOfUnknownStatusAreConfirmedOnlyIfEveryMemberAnswers() {
@@ -250,6 +285,23 @@ final class RepairSimulationTest {
               return false;
             });
     return core.getStore().createCheckpoint(0, LogPosition.ZERO, directory);
+  }
+
+  private void damageShardUntilScrubReports(SimulatedNode node) {
+    // Without writes, no flush replaces the damaged files.
+    cluster.getNodes().forEach(SimulatedNode::stopClients);
+    simulation.runFor(TIMEOUT);
+    var report = new CompletableFuture<String>();
+    node.getCore().getStore().addDamageListener((_, reason) -> report.complete(reason));
+    damageShard(node, 0);
+    // The failed check marks a file as suspected, and the scrub reads such files first.
+    var _ = verifyTableFiles(node);
+    simulation.runUntil(report::isDone, TIMEOUT);
+  }
+
+  private static CompletableFuture<?> verifyTableFiles(SimulatedNode node) {
+    return node.runCommand(
+        core -> core.getStore().readShardCursor(0, 3, /* shouldVerifyTables= */ true));
   }
 
   /** Of two nodes, the second does not vote. */

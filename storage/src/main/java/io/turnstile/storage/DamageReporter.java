@@ -72,20 +72,9 @@ final class DamageReporter {
     Objects.requireNonNull(owner).onReadFailure(shardIndex, reason);
   }
 
-  /**
-   * A failed read makes the scrub check its file at once, and a second report would restart the
-   * repair that the read has begun. The scrub repeats a report that is omitted here.
-   */
   void reportScrubFailure(int shardIndex, String reason) {
-    operations
-        .getEventLoop()
-        .execute(
-            () -> {
-              if (!hasRecentReadDamage(shardIndex)) {
-                damageListeners.forEach(listener -> listener.onScrubFailure(shardIndex, reason));
-              }
-              recordDamage(shardIndex, reason);
-            });
+    recordDamage(shardIndex, reason);
+    damageListeners.forEach(listener -> listener.onScrubFailure(shardIndex, reason));
   }
 
   private boolean hasRecentReadDamage(int shardIndex) {

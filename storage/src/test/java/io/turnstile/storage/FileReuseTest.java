@@ -281,20 +281,6 @@ final class FileReuseTest {
   }
 
   @Test
-  void scrubDoesNotRepeatTheReportOfAFailedRead() throws IOException {
-    flipBitSilently(findLargestTables(getShardDirectory()).getFirst());
-    Map<Integer, String> scrubReasons = new ConcurrentHashMap<>();
-    joiner.store.addDamageListener(scrubReasons::put);
-    assertThatThrownBy(() -> joiner.checkContents(history)).isInstanceOf(ShardException.class);
-    waitUntil(() -> joiner.lostShards.containsKey(0));
-
-    getResult(joiner.store.setServing(true));
-
-    waitUntil(() -> joiner.store.getDamageCount() >= 2);
-    assertThat(scrubReasons).isEmpty();
-  }
-
-  @Test
   void scrubReadsOnlyNewFilesWhileACheckpointExists() throws IOException {
     // A compaction would find the damage before the scrub.
     joiner.close();
@@ -349,6 +335,23 @@ final class FileReuseTest {
     }
     assertThat(joiner.lostShards).isEmpty();
     assertThat(copyShard(0)).isNotEmpty();
+    joiner.checkContents(history);
+  }
+
+  @Test
+  void damagedBlockThatOnlyWarmsTheCacheLeavesTheShardOpen() {
+    var attemptCount = new AtomicInteger();
+    joiner.faults.setHook(
+        (path, method) -> {
+          if (method.equals("warmCache") && path.startsWith(getShardDirectory())) {
+            attemptCount.incrementAndGet();
+            throw new ShardException(ShardException.Kind.DAMAGED, "block checksum mismatch");
+          }
+        });
+
+    waitUntil(() -> attemptCount.get() >= 2 || !joiner.lostShards.isEmpty());
+
+    assertThat(joiner.lostShards).isEmpty();
     joiner.checkContents(history);
   }
 

@@ -176,6 +176,11 @@ public final class PeerShards {
             loop);
   }
 
+  /** See {@link LocalShards#isMissing}. */
+  boolean isShardMissing(int shardIndex) {
+    return localShards.isMissing(shardIndex);
+  }
+
   /** Returns whether another node may copy the shard from this one. */
   boolean canOfferShard(int shardIndex) {
     return localShards.isFollowingLog()

@@ -123,8 +123,15 @@ public final class ShardTransfers {
     }
   }
 
+  /**
+   * Reads, checkpoints, receivers and the scrub can all find the same damage, and a second report
+   * would restart the repair. The store suspects the file in any case, so no copy reuses it, and
+   * the scrub reports it again if it outlasts the repair.
+   */
   private void reportDamage(int shardIndex, String reason) {
-    if (sharedParts.backoff().allowsRepair(shardIndex)) {
+    if (sharedParts.peerShards().isShardMissing(shardIndex)) {
+      logger.debug("The repair of shardIndex={} has already begun: {}", shardIndex, reason);
+    } else if (sharedParts.backoff().allowsRepair(shardIndex)) {
       damageListener.onShardLost(shardIndex, reason);
     } else {
       logger.error(

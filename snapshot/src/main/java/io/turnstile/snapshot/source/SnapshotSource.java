@@ -321,12 +321,7 @@ public final class SnapshotSource {
     } else {
       loop.onCompletion(
           probeOtherSources(),
-          _ -> {
-            // Otherwise a repair may have begun, which a second report would restart.
-            if (canOfferShard.test(shardIndex)) {
-              damageListener.onShardLost(shardIndex, reason);
-            }
-          },
+          _ -> damageListener.onShardLost(shardIndex, reason),
           _ ->
               logger.error(
                   "shardIndex={} is damaged, and its repair waits until another node offers a copy: {}",
