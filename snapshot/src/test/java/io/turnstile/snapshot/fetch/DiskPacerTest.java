@@ -20,6 +20,7 @@ import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.BulkData;
+import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -31,6 +32,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -77,18 +79,27 @@ final class DiskPacerTest {
   private final SimulatedDisk disk = new SimulatedDisk(simulation);
   private final SimulatedProcess process = new SimulatedProcess(simulation, "joiner", disk);
   private final SyncClock clock = new SyncClock();
+  private final TransferContext context =
+      TransferContext.create(
+          mapResult(Environment.class, process, "getClock", _ -> clock),
+          new SimulatedNetwork(simulation, new NetworkLinks(simulation), "joiner", process),
+          process.createEventLoop("join"),
+          new CopyLimits(OptionalLong.empty(), 1 << 20, CHUNK_BYTES),
+          new CopyProgress(clock));
+  private final DiskPacer pacer = new DiskPacer(context);
+  private int downloadCount;
 
   @ParameterizedTest
   @CsvSource({"20, 100, true", "20, 1, false", "1, 100, false"})
   void slowSyncDelaysTheNextWriteOnASharedDisk(
       long joinerCount, long syncMillis, boolean isDelayExpected) {
     process.setWorkerDelay(() -> Duration.ofMillis(1));
-    Download download = createDownload(joinerCount, Duration.ofMillis(syncMillis));
-    SnapshotChunks chunks = download.getSnapshot().getChunks();
+    pacer.setJoinerCount(joinerCount);
+    Download download = createDownload(Duration.ofMillis(syncMillis));
 
-    download.writeChunk(0, new ZeroChunk(chunks, 0), /* shouldCache= */ false, _ -> {});
+    writeChunk(download, 0);
     simulation.runUntil(() -> download.getContents().syncedFiles.get(0), TIMEOUT);
-    download.writeChunk(1, new ZeroChunk(chunks, 1), /* shouldCache= */ false, _ -> {});
+    writeChunk(download, 1);
     simulation.runFor(Duration.ofMillis(200));
 
     assertThat(download.isStored(1)).isEqualTo(!isDelayExpected);
@@ -96,9 +107,59 @@ final class DiskPacerTest {
     assertThat(download.getCompletion()).isCompleted();
   }
 
+  @Test
+  void fileIsNotRecordedAsDurableWhileItsSyncWaitsForThePacer() {
+    pacer.setJoinerCount(20);
+    Download download = createDownload(Duration.ofMillis(100));
+    writeChunk(download, 0);
+    simulation.runUntil(() -> download.getContents().syncedFiles.get(0), TIMEOUT);
+    writeChunk(download, 1);
+    simulation.runUntil(() -> download.isStored(1), TIMEOUT);
+
+    process.setPaused(true);
+
+    assertThat(download.getCompletion()).isNotDone();
+    assertThat(findSyncedFiles(download)).containsExactly(0);
+  }
+
+  @Test
+  void failedSyncFailsOnlyItsDownloadAndRecordsNothing() {
+    pacer.setJoinerCount(20);
+    Download failing = createDownload(Duration.ofMillis(100));
+    Download other = createDownload(Duration.ofMillis(100));
+    Path failingFile = failing.getSnapshot().getPath(0);
+    disk.injectErrors(
+        (operation, path) -> operation == SimulatedDisk.Operation.SYNC && path.equals(failingFile));
+
+    writeChunk(failing, 0);
+    simulation.runUntil(() -> failing.getCompletion().isDone(), TIMEOUT);
+    writeChunk(other, 0);
+    writeChunk(other, 1);
+    simulation.runUntil(() -> other.getCompletion().isDone(), TIMEOUT);
+
+    assertThat(failing.getCompletion().exceptionNow()).isInstanceOf(UncheckedIOException.class);
+    assertThat(findSyncedFiles(failing)).isEmpty();
+    assertThat(other.getCompletion()).isCompleted();
+    assertThat(findSyncedFiles(other)).containsExactly(0, 1);
+  }
+
+  /** Returns the indexes of the files that a restarted process would not sync again. */
+  private int[] findSyncedFiles(Download download) {
+    return PartialSnapshot.load(disk, download.getSnapshot().getDirectory())
+        .orElseThrow()
+        .findContents(/* shouldReadAll= */ false)
+        .syncedFiles
+        .stream()
+        .toArray();
+  }
+
+  private static void writeChunk(Download download, int chunkIndex) {
+    var chunk = new ZeroChunk(download.getSnapshot().getChunks(), chunkIndex);
+    download.writeChunk(chunkIndex, chunk, /* shouldCache= */ false, _ -> {});
+  }
+
   /** The snapshot has two files of one chunk each. */
-  private Download createDownload(long joinerCount, Duration syncDuration) {
-    Environment environment = mapResult(Environment.class, process, "getClock", _ -> clock);
+  private Download createDownload(Duration syncDuration) {
     UnaryOperator<Object> countSync =
         result -> {
           clock.blockedNanos += syncDuration.toNanos();
@@ -110,13 +171,6 @@ final class DiskPacerTest {
             disk,
             "openForWriting",
             file -> mapResult(DiskFile.class, (DiskFile) file, "sync", countSync));
-    var context =
-        TransferContext.create(
-            environment,
-            new SimulatedNetwork(simulation, new NetworkLinks(simulation), "joiner", process),
-            process.createEventLoop("join"),
-            new CopyLimits(OptionalLong.empty(), 1 << 20, CHUNK_BYTES),
-            new CopyProgress(clock));
     var manifest =
         new SnapshotManifest(
             new UUID(1, 2),
@@ -130,9 +184,8 @@ final class DiskPacerTest {
             List.of(
                 new CheckpointFile("a", CHUNK_BYTES, Optional.empty()),
                 new CheckpointFile("b", CHUNK_BYTES, Optional.empty())));
-    var snapshot = PartialSnapshot.create(slowDisk, Path.of("/data/incoming/0"), manifest);
-    var pacer = new DiskPacer(context);
-    pacer.setJoinerCount(joinerCount);
+    var snapshot =
+        PartialSnapshot.create(slowDisk, Path.of("/data/incoming/" + downloadCount++), manifest);
     return new Download(context, pacer, snapshot, snapshot.findContents(false));
   }
 
