@@ -2,6 +2,7 @@ package io.turnstile.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.log.Cursor;
 import io.turnstile.testing.SimulatedDisk.Operation;
 import io.turnstile.testing.defect.Defect;
@@ -107,6 +108,22 @@ final class DiskFaultTest {
     var commit = leader.proposeValue(100);
     cluster.simulation.await(leader.consensus.confirmLeadership(leader.leaderTerm));
     assertThat(commit).isNotDone();
+  }
+
+  @Test
+  void electsALeaderAlthoughEachVoteTakesLongerThanTheTimeoutOfOtherCalls() {
+    for (int seed = 0; seed < 5; seed++) {
+      var cluster = new TestCluster(seed, 5);
+      List<Integer> followerIds = cluster.getFollowerIds();
+      Duration syncDuration = ConsensusTuning.RPC.plusMillis(500);
+      followerIds.forEach(id -> cluster.getNode(id).process.setWorkerDelay(() -> syncDuration));
+      cluster.stopNode(cluster.waitForLeader().nodeId);
+      assertThat(
+              cluster.simulation.pollUntil(
+                  () -> cluster.findLeader(followerIds).isPresent(), Duration.ofMinutes(1)))
+          .as("seed=%d", seed)
+          .isTrue();
+    }
   }
 
   @Test

@@ -31,6 +31,9 @@ public final class Election {
   private static final Duration CANDIDATE_MEMORY = Duration.ofSeconds(5);
   private static final Duration MAX_DISK_DELAY = Duration.ofSeconds(5);
 
+  /** A response follows the voter's sync, and unlike a pre-vote, the request is not repeated. */
+  private static final Duration VOTE_TIMEOUT = ConsensusTuning.RPC.plus(MAX_DISK_DELAY);
+
   /** Each failed election doubles the time for the next, because votes can wait for slow disks. */
   private static final int MAX_BACKOFF_EXPONENT = 4;
 
@@ -199,7 +202,7 @@ public final class Election {
             voter,
             ConsensusProtocol.VOTE,
             new VoteRequest(voter.nodeId(), node.getNodeId(), kind, node.getTerm(), lastEntry),
-            ConsensusTuning.RPC,
+            kind == VoteKind.VOTE ? VOTE_TIMEOUT : ConsensusTuning.RPC,
             response -> {
               if (response.isGranted()) {
                 recordGrant(current, voter.nodeId());
