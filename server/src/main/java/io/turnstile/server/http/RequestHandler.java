@@ -22,6 +22,7 @@ import io.turnstile.runtime.Futures;
 import io.turnstile.sequencer.SequencerClient;
 import io.turnstile.server.http.Route.Access;
 import io.turnstile.sql.session.Role;
+import io.turnstile.transaction.TransactionException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -176,6 +177,9 @@ final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
           IllegalStateException _,
           IllegalArgumentException _ ->
           Response.createText(HttpResponseStatus.CONFLICT, String.valueOf(cause.getMessage()));
+      case TransactionException e when e.getReason() == TransactionException.Reason.NOT_SERVING ->
+          Response.createText(
+              HttpResponseStatus.SERVICE_UNAVAILABLE, String.valueOf(e.getMessage()));
       default -> {
         logger.error("An HTTP request failed", cause);
         yield Response.createText(HttpResponseStatus.INTERNAL_SERVER_ERROR, cause.toString());

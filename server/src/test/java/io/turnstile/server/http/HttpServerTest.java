@@ -15,6 +15,7 @@ import io.turnstile.server.SecretsDirectory;
 import io.turnstile.server.SecretsGenerator;
 import io.turnstile.server.http.Route.Access;
 import io.turnstile.server.security.NodeSecrets;
+import io.turnstile.transaction.TransactionException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -78,11 +79,15 @@ final class HttpServerTest {
           }
         };
     Response response = Response.createText(HttpResponseStatus.OK, "ok");
+    var notServing =
+        new TransactionException(TransactionException.Reason.NOT_SERVING, "phase=COPYING");
     server =
         new HttpServer(
             Map.of(
                 "/livez", Route.createImmediate(Access.PUBLIC, () -> response),
-                "/status", Route.createImmediate(Access.USER, () -> response)),
+                "/status", Route.createImmediate(Access.USER, () -> response),
+                "/not-serving",
+                    new Route(Access.PUBLIC, _ -> CompletableFuture.failedFuture(notServing))),
             Optional.of(security),
             () -> 100);
     address = server.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
@@ -119,6 +124,12 @@ final class HttpServerTest {
             })
         .isInstanceOf(IOException.class);
     assertThat(readStatus(sendRequest("/livez", ""))).isEqualTo(200);
+  }
+
+  /** As for {@code verify} on a node that repairs a shard. Status 500 is logged as an error. */
+  @Test
+  void answersServiceUnavailableIfARequestNeedsAServingNode() throws IOException {
+    assertThat(readStatus(sendRequest("/not-serving", ""))).isEqualTo(503);
   }
 
   @Test
