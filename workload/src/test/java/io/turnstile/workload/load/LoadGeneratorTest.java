@@ -56,10 +56,14 @@ final class LoadGeneratorTest {
         checkMix(mix);
       }
     }
+    assertThatThrownBy(() -> createSale(SaleOptions.Mix.SHOP_COVERED))
+        .hasMessageContaining("workload init --mix shop-covered`");
     server.execute(
         "CREATE INDEX shop_orders_covering_idx ON shop_orders (customer_id) INCLUDE (total_cents)");
     try {
       checkMix(SaleOptions.Mix.SHOP_COVERED);
+      assertThatThrownBy(() -> createSale(SaleOptions.Mix.SHOP))
+          .hasMessageContaining("workload init --mix shop`");
     } finally {
       server.execute("DROP INDEX shop_orders_covering_idx");
     }
