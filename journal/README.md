@@ -508,6 +508,8 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 - [A load on a slow disk never ended, and kept its table lock](bug-heartbeats-starve-slow-load.md)
 - [A checkpoint lacked the last writes](bug-atomic-flush-returns-early.md)
 - [The scrub restarted the repair that a failed read had begun](bug-scrub-restarts-repair.md)
+- [Warming the cache closed a damaged shard](bug-cache-warming-closes-shard.md)
+- [Voters with slow syncs never elected a leader](bug-slow-sync-prevents-election.md)
 - [Purged voters copied their shards forever beside a restarted leader](bug-successor-ahead-of-leader.md)
 - [Two development builds in one cluster lost a write](bug-mixed-builds-lose-write.md)
 - [The floor of `SerializabilityTest` failed after a change to staging](serializability-test-floor.md)
