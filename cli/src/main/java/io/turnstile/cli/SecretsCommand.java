@@ -3,7 +3,7 @@ package io.turnstile.cli;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.SecretsDirectory;
 import io.turnstile.server.SecretsGenerator;
-import io.turnstile.sql.session.Role;
+import io.turnstile.sql.access.FileRole;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -77,8 +77,8 @@ final class SecretsCommand {
       throw Options.createUsageError(
           "NAME '" + name + "' is not 1 to 63 ASCII letters, digits and _.@-");
     }
-    Role role =
-        Role.findByName(roleName)
+    FileRole role =
+        FileRole.findByName(roleName)
             .orElseThrow(
                 () ->
                     Options.createInvalidValueError(

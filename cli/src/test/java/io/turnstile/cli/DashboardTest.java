@@ -7,7 +7,7 @@ import io.turnstile.cli.LocalCluster.NodeOptions;
 import io.turnstile.cli.bench.LocalDeployment;
 import io.turnstile.server.NodeStatus;
 import io.turnstile.server.SecretsGenerator;
-import io.turnstile.sql.session.Role;
+import io.turnstile.sql.access.FileRole;
 import io.turnstile.workload.Queries;
 import io.turnstile.workload.sale.SaleLayout;
 import io.turnstile.workload.sale.SaleLoader;
@@ -92,7 +92,7 @@ final class DashboardTest {
     cluster.getNode(0).sendSignal("CONT");
     waitUntilShown("#health", "Healthy");
 
-    SecretsGenerator.setUser(cluster.getSecrets().orElseThrow(), "reader", Role.READ_ONLY);
+    SecretsGenerator.setUser(cluster.getSecrets().orElseThrow(), "reader", FileRole.READ_ONLY);
     waitUntilShown("#health", "log in again");
   }
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.server.SecretsDirectory;
 import io.turnstile.server.SecretsGenerator;
-import io.turnstile.sql.session.Role;
+import io.turnstile.sql.access.FileRole;
 import io.turnstile.workload.Queries;
 import io.turnstile.workload.Tasks;
 import java.io.IOException;
@@ -156,7 +156,7 @@ final class FeedConsumersTest {
   private void startSale() throws Exception {
     cluster = testCluster.start(3);
     SecretsDirectory secrets = cluster.getSecrets().orElseThrow();
-    SecretsGenerator.setUser(secrets, "feed", Role.REPLICATION);
+    SecretsGenerator.setUser(secrets, "feed", FileRole.REPLICATION);
     password = secrets.readPassword("feed");
     haProxy.start(cluster, directory);
     String urls =

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.turnstile.cli.FeedClient.Event;
 import io.turnstile.server.SecretsDirectory;
 import io.turnstile.server.SecretsGenerator;
+import io.turnstile.sql.access.FileRole;
 import io.turnstile.sql.replication.Lsns;
-import io.turnstile.sql.session.Role;
 import io.turnstile.workload.Queries;
 import io.turnstile.workload.Tasks;
 import java.io.IOException;
@@ -441,7 +441,7 @@ final class PublisherTest {
   @Test
   void replicationNeedsItsOwnRole() throws Exception {
     SecretsDirectory secrets = clients.getCluster().getSecrets().orElseThrow();
-    SecretsGenerator.setUser(secrets, "feed", Role.REPLICATION);
+    SecretsGenerator.setUser(secrets, "feed", FileRole.REPLICATION);
     execute("CREATE PUBLICATION p FOR TABLE t");
     for (String user : List.of("writer", "reader")) {
       assertFails(() -> new FeedClient(getUrl(0, user)).close(), "42501");

@@ -1,7 +1,7 @@
 package io.turnstile.pgwire;
 
 import io.netty.handler.ssl.SslContext;
-import io.turnstile.sql.session.Role;
+import io.turnstile.sql.access.FileRole;
 import java.net.SocketAddress;
 import java.util.List;
 
@@ -15,7 +15,7 @@ public interface PgSecurity {
   List<PgUser> getUsers();
 
   /** Returns whether {@code userName} exists and has at least {@code role}. */
-  default boolean isAuthorized(String userName, Role role) {
+  default boolean isAuthorized(String userName, FileRole role) {
     return getUsers().stream()
         .anyMatch(user -> user.name().equals(userName) && user.role().includes(role));
   }

@@ -1,7 +1,8 @@
 package io.turnstile.pgwire;
 
 import io.turnstile.runtime.TextFiles;
-import io.turnstile.sql.session.Role;
+import io.turnstile.sql.access.FileRole;
+import io.turnstile.sql.access.ScramVerifier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -10,7 +11,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 
 /** A user, stored as the line {@code NAME ROLE VERIFIER}. */
-public record PgUser(String name, Role role, ScramVerifier verifier) {
+public record PgUser(String name, FileRole role, ScramVerifier verifier) {
   private static final Pattern QUOTE_OR_INVISIBLE = Pattern.compile("^[\"'`\\p{Pi}„]|\\p{C}");
 
   /**
@@ -54,8 +55,8 @@ public record PgUser(String name, Role role, ScramVerifier verifier) {
           describeField("name", fields[0])
               + " has a quotation mark or an invisible character; remove it");
     }
-    Role role =
-        Role.findByName(fields[1])
+    FileRole role =
+        FileRole.findByName(fields[1])
             .orElseThrow(
                 () ->
                     new IllegalArgumentException(

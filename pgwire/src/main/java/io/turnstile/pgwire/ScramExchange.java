@@ -1,5 +1,6 @@
 package io.turnstile.pgwire;
 
+import io.turnstile.sql.access.ScramVerifier;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Optional;

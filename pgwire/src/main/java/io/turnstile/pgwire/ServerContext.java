@@ -4,7 +4,8 @@ import io.turnstile.changefeed.slot.ClusterSlots;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
-import io.turnstile.sql.session.Role;
+import io.turnstile.sql.access.FileRole;
+import io.turnstile.sql.access.ScramVerifier;
 import io.turnstile.sql.session.Session;
 import io.turnstile.sql.session.SessionFactory;
 import java.io.IOException;
@@ -98,7 +99,7 @@ final class ServerContext {
             .collect(Collectors.joining("\n", "users:", ""))
             .getBytes(StandardCharsets.UTF_8);
     var unknownUser =
-        new PgUser(name, Role.READ_ONLY, ScramVerifier.createUnmatchable(secret, name));
+        new PgUser(name, FileRole.READ_ONLY, ScramVerifier.createUnmatchable(secret, name));
     return users.stream().filter(user -> user.name().equals(name)).findFirst().orElse(unknownUser);
   }
 
@@ -125,7 +126,7 @@ final class ServerContext {
     }
   }
 
-  boolean isAuthorized(String userName, Role role) {
+  boolean isAuthorized(String userName, FileRole role) {
     return !isSecure() || getSecurity().isAuthorized(userName, role);
   }
 

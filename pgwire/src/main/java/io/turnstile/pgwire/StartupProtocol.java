@@ -2,8 +2,8 @@ package io.turnstile.pgwire;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.access.FileRole;
 import io.turnstile.sql.function.SystemFunctions;
-import io.turnstile.sql.session.Role;
 import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** Handles the startup message and authentication. Every error ends the connection. */
 final class StartupProtocol {
   /** An authenticated client and the settings that it asked for. */
-  record Login(String userName, Role role, Map<String, String> settings, boolean isReplication) {}
+  record Login(
+      String userName, FileRole role, Map<String, String> settings, boolean isReplication) {}
 
   private static final int PROTOCOL_VERSION = 3 << 16;
   private static final int AUTHENTICATION_OK = 0;
@@ -39,7 +40,7 @@ final class StartupProtocol {
   private @Nullable ScramExchange exchange;
 
   /** Read together with the exchange's verifier, because the users can change in between. */
-  private Role authenticatingRole = Role.READ_ONLY;
+  private FileRole authenticatingRole = FileRole.READ_ONLY;
 
   StartupProtocol(ServerContext server, MessageWriter writer, SocketAddress clientAddress) {
     this.clientAddress = clientAddress;
@@ -53,7 +54,7 @@ final class StartupProtocol {
       readStartupMessage(message.createReader());
       server.getSessions().checkServing();
       if (!server.isSecure()) {
-        return Optional.of(completeLogin(Role.ADMIN));
+        return Optional.of(completeLogin(FileRole.ADMIN));
       }
       if (!isEncrypted) {
         throw new SqlException(
@@ -150,7 +151,7 @@ final class StartupProtocol {
     return completeLogin(authenticatingRole);
   }
 
-  private Login completeLogin(Role role) {
+  private Login completeLogin(FileRole role) {
     writer.writeAuthentication(AUTHENTICATION_OK, "");
     String name = databaseName.isEmpty() ? userName : databaseName;
     if (!name.equals(SystemFunctions.DATABASE_NAME)) {
@@ -158,7 +159,7 @@ final class StartupProtocol {
               SqlState.INVALID_CATALOG_NAME, "database \"" + name + "\" does not exist")
           .withHint("The only database is \"" + SystemFunctions.DATABASE_NAME + "\".");
     }
-    if (isReplication && !role.includes(Role.REPLICATION)) {
+    if (isReplication && !role.includes(FileRole.REPLICATION)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: user \"%s\" has role %s, and a replication connection requires replication or admin"

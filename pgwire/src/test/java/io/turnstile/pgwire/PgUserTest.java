@@ -2,6 +2,7 @@ package io.turnstile.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.turnstile.sql.access.ScramVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.TestTransactionManager;
+import io.turnstile.sql.access.FileRole;
 import io.turnstile.sql.session.ClientConnection;
-import io.turnstile.sql.session.Role;
 import io.turnstile.sql.session.SessionFactory;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -133,7 +133,7 @@ final class RetainedOutputTest {
             () -> {},
             () -> {},
             (ClientConnection client) ->
-                sessions.openSession("turnstile", Role.ADMIN, Map.of(), client));
+                sessions.openSession("turnstile", FileRole.ADMIN, Map.of(), client));
 
     finishMessage(
         protocol,

@@ -3,6 +3,7 @@ package io.turnstile.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.turnstile.sql.access.ScramVerifier;
 import org.junit.jupiter.api.Test;
 
 final class ScramTest {

@@ -1,9 +1,9 @@
 package io.turnstile.server;
 
 import io.turnstile.pgwire.PgUser;
-import io.turnstile.pgwire.ScramVerifier;
 import io.turnstile.runtime.SystemDisk;
-import io.turnstile.sql.session.Role;
+import io.turnstile.sql.access.FileRole;
+import io.turnstile.sql.access.ScramVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,7 +59,8 @@ public final class SecretsGenerator {
   }
 
   /** Adds or replaces a user with a new random password, in the users and password files. */
-  public static void setUser(SecretsDirectory secrets, String name, Role role) throws IOException {
+  public static void setUser(SecretsDirectory secrets, String name, FileRole role)
+      throws IOException {
     String password = generatePassword();
     var users = new ArrayList<>(secrets.readUsers());
     users.removeIf(user -> user.name().equals(name));
@@ -171,9 +172,9 @@ public final class SecretsGenerator {
 
   private static void writeUsers(SecretsDirectory secrets) throws IOException {
     writePrivateFile(secrets.getUsersFile(), "");
-    setUser(secrets, SecretsDirectory.ADMIN_USER, Role.ADMIN);
-    setUser(secrets, "writer", Role.READ_WRITE);
-    setUser(secrets, "reader", Role.READ_ONLY);
+    setUser(secrets, SecretsDirectory.ADMIN_USER, FileRole.ADMIN);
+    setUser(secrets, "writer", FileRole.READ_WRITE);
+    setUser(secrets, "reader", FileRole.READ_ONLY);
   }
 
   private static void writePem(Path file, String type, byte[] contents) throws IOException {

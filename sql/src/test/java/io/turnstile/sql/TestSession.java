@@ -1,11 +1,11 @@
 package io.turnstile.sql;
 
+import io.turnstile.sql.access.FileRole;
 import io.turnstile.sql.activity.SingleNode;
 import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.session.ClientConnection;
 import io.turnstile.sql.session.Portal;
 import io.turnstile.sql.session.PreparedCommand;
-import io.turnstile.sql.session.Role;
 import io.turnstile.sql.session.Session;
 import io.turnstile.sql.session.SessionFactory;
 import io.turnstile.sql.session.SessionRegistry;
@@ -34,7 +34,7 @@ final class TestSession implements ClientConnection, AutoCloseable {
                 registry,
                 Optional.empty(),
                 leaseMonitor)
-            .openSession("turnstile", Role.ADMIN, Map.of(), this);
+            .openSession("turnstile", FileRole.ADMIN, Map.of(), this);
     cancellationKey = registry.addSession(session, 1).orElseThrow();
   }
 

@@ -2,8 +2,8 @@ package io.turnstile.server.http;
 
 import io.turnstile.pgwire.PgSecurity;
 import io.turnstile.pgwire.PgUser;
-import io.turnstile.pgwire.ScramVerifier;
-import io.turnstile.sql.session.Role;
+import io.turnstile.sql.access.FileRole;
+import io.turnstile.sql.access.ScramVerifier;
 import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -37,7 +37,7 @@ final class BasicAuthenticator {
   }
 
   /** Key derivations take milliseconds, and run on {@code derivationExecutor}. */
-  CompletableFuture<Optional<Role>> authenticate(
+  CompletableFuture<Optional<FileRole>> authenticate(
       @Nullable String authorization, SocketAddress clientAddress, Executor derivationExecutor) {
     byte[] credentials = decodeCredentials(authorization);
     String[] nameAndPassword = new String(credentials, StandardCharsets.UTF_8).split(":", 2);

@@ -21,7 +21,7 @@ import io.turnstile.consensus.Consensus;
 import io.turnstile.runtime.Futures;
 import io.turnstile.sequencer.SequencerClient;
 import io.turnstile.server.http.Route.Access;
-import io.turnstile.sql.session.Role;
+import io.turnstile.sql.access.FileRole;
 import io.turnstile.transaction.TransactionException;
 import java.util.Map;
 import java.util.Optional;
@@ -133,7 +133,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> 
                     HttpResponseStatus.UNAUTHORIZED,
                     "the user name or password is missing or wrong");
               }
-              return route.access() != Access.USER && role.get() != Role.ADMIN
+              return route.access() != Access.USER && role.get() != FileRole.ADMIN
                   ? reject(HttpResponseStatus.FORBIDDEN, "this path requires the admin role")
                   : dispatchRequest(route, request, body);
             },

@@ -4,10 +4,10 @@ import io.netty.handler.ssl.SslContext;
 import io.turnstile.pgwire.PgSecurity;
 import io.turnstile.pgwire.PgServer;
 import io.turnstile.pgwire.PgUser;
-import io.turnstile.pgwire.ScramVerifier;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
-import io.turnstile.sql.session.Role;
+import io.turnstile.sql.access.FileRole;
+import io.turnstile.sql.access.ScramVerifier;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.nio.file.Path;
@@ -107,7 +107,7 @@ public final class CodeWarmer {
             nodeSecurity ->
                 new ScratchSecurity(
                     nodeSecurity,
-                    new PgUser(USER_NAME, Role.ADMIN, ScramVerifier.create(password))));
+                    new PgUser(USER_NAME, FileRole.ADMIN, ScramVerifier.create(password))));
     try (var node =
             new ScratchNode(environment, scratchDirectory, dataDirectory.resolve("native"));
         PgServer server = node.start(scratchSecurity, 1);

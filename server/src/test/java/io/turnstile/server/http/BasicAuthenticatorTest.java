@@ -6,8 +6,8 @@ import com.sun.management.ThreadMXBean;
 import io.netty.handler.ssl.SslContext;
 import io.turnstile.pgwire.PgSecurity;
 import io.turnstile.pgwire.PgUser;
-import io.turnstile.pgwire.ScramVerifier;
-import io.turnstile.sql.session.Role;
+import io.turnstile.sql.access.FileRole;
+import io.turnstile.sql.access.ScramVerifier;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class BasicAuthenticatorTest {
   List<PgUser> users =
-      List.of(new PgUser("reader", Role.READ_ONLY, ScramVerifier.create("secret")));
+      List.of(new PgUser("reader", FileRole.READ_ONLY, ScramVerifier.create("secret")));
   final List<String> failedUserNames = new ArrayList<>();
   final BasicAuthenticator authenticator =
       new BasicAuthenticator(
@@ -41,7 +41,7 @@ class BasicAuthenticatorTest {
             }
           });
 
-  Optional<Role> authenticate(String credentials) {
+  Optional<FileRole> authenticate(String credentials) {
     String encoded =
         Base64.getEncoder().encodeToString(credentials.getBytes(StandardCharsets.UTF_8));
     return authenticator
@@ -52,9 +52,9 @@ class BasicAuthenticatorTest {
   @Test
   void forgetsAPasswordThatWasReplaced() {
     assertThat(authenticate("reader:secret")).isPresent();
-    users = List.of(new PgUser("reader", Role.ADMIN, ScramVerifier.create("other")));
+    users = List.of(new PgUser("reader", FileRole.ADMIN, ScramVerifier.create("other")));
     assertThat(authenticate("reader:secret")).isEmpty();
-    assertThat(authenticate("reader:other")).contains(Role.ADMIN);
+    assertThat(authenticate("reader:other")).contains(FileRole.ADMIN);
     users = List.of();
     assertThat(authenticate("reader:other")).isEmpty();
     assertThat(failedUserNames).containsExactly("reader", "reader");
@@ -62,7 +62,7 @@ class BasicAuthenticatorTest {
 
   @Test
   void acceptsOnlyTheUsersOwnPassword() {
-    assertThat(authenticate("reader:secret")).contains(Role.READ_ONLY);
+    assertThat(authenticate("reader:secret")).contains(FileRole.READ_ONLY);
     for (String credentials : List.of("reader:wrong", "reader:", "reader", "other:secret", ":")) {
       assertThat(authenticate(credentials)).as(credentials).isEmpty();
     }

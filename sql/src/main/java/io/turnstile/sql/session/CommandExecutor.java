@@ -12,6 +12,7 @@ import io.turnstile.sql.SqlStatement;
 import io.turnstile.sql.StatementDescription;
 import io.turnstile.sql.StatementRepeater;
 import io.turnstile.sql.StatementResult;
+import io.turnstile.sql.access.FileRole;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.NameResolver;
@@ -43,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 /** Executes each kind of {@link Command}, after checking the user's role and the access mode. */
 final class CommandExecutor {
   private final SqlEngine engine;
-  private final Role role;
+  private final FileRole role;
   private final StatementContext context;
   private final Settings settings;
   private final TransactionBlock block;
@@ -53,7 +54,7 @@ final class CommandExecutor {
 
   CommandExecutor(
       SqlEngine engine,
-      Role role,
+      FileRole role,
       StatementContext context,
       TransactionBlock block,
       NamedStatements namedStatements,
@@ -238,7 +239,7 @@ final class CommandExecutor {
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + statement.getParameterCount());
     }
     if (!statement.isReadOnly()) {
-      prepareWrite(statement.isSchemaChange() ? Role.ADMIN : Role.READ_WRITE);
+      prepareWrite(statement.isSchemaChange() ? FileRole.ADMIN : FileRole.READ_WRITE);
       if (!statement.isQuery()) {
         context.markDataModified();
       }
@@ -264,7 +265,7 @@ final class CommandExecutor {
         steps.getTransaction(statement, !isLastStatement), parameters, context, rowLimit);
   }
 
-  private void prepareWrite(Role requiredRole) {
+  private void prepareWrite(FileRole requiredRole) {
     if (!role.includes(requiredRole)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
@@ -284,7 +285,7 @@ final class CommandExecutor {
   }
 
   private long copyFromClient(Command.CopyFrom copy) {
-    prepareWrite(Role.READ_WRITE);
+    prepareWrite(FileRole.READ_WRITE);
     context.markDataModified();
     Transaction transaction = block.getWriteTransaction();
     try (RowInserter inserter =
@@ -302,7 +303,7 @@ final class CommandExecutor {
 
   private void maintainTables(Command.Maintain command) {
     if (command.isFull()) {
-      prepareWrite(Role.ADMIN);
+      prepareWrite(FileRole.ADMIN);
       var _ = block.getWriteTransaction();
     }
     List<TableDefinition> tables =
@@ -312,11 +313,11 @@ final class CommandExecutor {
                 resolver -> command.tableNames().stream().map(resolver::getTable).toList());
     // VACUUM FULL also removes the keys of deleted rows from the statistics.
     if (command.isFull() || command.shouldAnalyze()) {
-      if (role.includes(Role.READ_WRITE)) {
+      if (role.includes(FileRole.READ_WRITE)) {
         tables.forEach(table -> engine.getStatistics().analyzeTable(table, context));
       } else {
         context.sendNotice(
-            "skipping ANALYZE, which requires role " + Role.READ_WRITE.getDisplayName());
+            "skipping ANALYZE, which requires role " + FileRole.READ_WRITE.getDisplayName());
       }
     }
     if (command.isFull()) {

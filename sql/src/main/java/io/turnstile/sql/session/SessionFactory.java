@@ -2,6 +2,7 @@ package io.turnstile.sql.session;
 
 import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.sql.SqlEngine;
+import io.turnstile.sql.access.FileRole;
 import io.turnstile.sql.activity.SingleNode;
 import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.expression.AllocationAccount;
@@ -80,7 +81,10 @@ public final class SessionFactory {
 
   /** Opens a session whose default settings are {@code startupSettings}. */
   public Session openSession(
-      String userName, Role role, Map<String, String> startupSettings, ClientConnection client) {
+      String userName,
+      FileRole role,
+      Map<String, String> startupSettings,
+      ClientConnection client) {
     var settings =
         new Settings(
             userName,

@@ -2,6 +2,7 @@ package io.turnstile.sql.session;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.access.FileRole;
 import io.turnstile.sql.activity.ClusterActivity;
 import io.turnstile.sql.activity.ClusterSessions;
 import io.turnstile.sql.activity.NodeActivity;
@@ -26,10 +27,10 @@ final class SessionMonitor implements ClusterSessions {
 
   private final SessionRegistry registry;
   private final StatementContext context;
-  private final Role role;
+  private final FileRole role;
   private volatile int processId;
 
-  SessionMonitor(SessionRegistry registry, StatementContext context, Role role) {
+  SessionMonitor(SessionRegistry registry, StatementContext context, FileRole role) {
     this.registry = registry;
     this.context = context;
     this.role = role;
@@ -138,7 +139,7 @@ final class SessionMonitor implements ClusterSessions {
 
   /** Returns false if the session does not exist. */
   private boolean deliverSignal(int targetId, Signal.Kind kind) {
-    var signal = new Signal(targetId, kind, context.getUserName(), role == Role.ADMIN);
+    var signal = new Signal(targetId, kind, context.getUserName(), role == FileRole.ADMIN);
     Signal.Result result = registry.signalLocalSession(signal);
     for (int nodeId : registry.listPossibleIssuers(targetId)) {
       if (result == Signal.Result.NO_SUCH_SESSION) {
@@ -155,7 +156,7 @@ final class SessionMonitor implements ClusterSessions {
                   context.getUserName(),
                   role.getDisplayName(),
                   targetId,
-                  Role.ADMIN.getDisplayName()));
+                  FileRole.ADMIN.getDisplayName()));
     }
     // The session may have signaled itself.
     context.throwIfInterrupted();

@@ -1,5 +1,6 @@
 package io.turnstile.sql.session;
 
+import io.turnstile.sql.access.FileRole;
 import io.turnstile.sql.activity.NodeActivity;
 import io.turnstile.sql.activity.SessionActivity;
 import io.turnstile.sql.activity.SessionPeers;
@@ -107,7 +108,7 @@ public final class SessionRegistry {
   }
 
   /** Ends each session whose user name and role fail {@code isAuthorized}. */
-  public void terminateUnauthorizedSessions(BiPredicate<String, Role> isAuthorized) {
+  public void terminateUnauthorizedSessions(BiPredicate<String, FileRole> isAuthorized) {
     entriesByProcessId.values().forEach(entry -> entry.session().terminateUnless(isAuthorized));
   }
 

@@ -2,6 +2,7 @@ package io.turnstile.sql.session;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.access.FileRole;
 import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.expression.PoolAccount;
@@ -89,7 +90,7 @@ final class Settings {
 
   Settings(
       String userName,
-      Role role,
+      FileRole role,
       Optional<Duration> minLoggedDuration,
       Map<String, String> startupSettings,
       MemoryPool pool,
@@ -98,13 +99,16 @@ final class Settings {
     memory = new PoolAccount(pool, ALLOWANCE_BYTES);
     Map<String, String> identity =
         Map.of(
-            "session_authorization", userName, "is_superuser", role == Role.ADMIN ? "on" : "off");
+            "session_authorization",
+            userName,
+            "is_superuser",
+            role == FileRole.ADMIN ? "on" : "off");
     state = new State(identity, identity);
     searchPath = parseSearchPath();
     minLoggedDuration.ifPresent(
         duration ->
             setValue(SettingDefinitions.MIN_LOGGED_DURATION, duration.toMillis() + "ms", false));
-    canChangeLogging = role == Role.ADMIN;
+    canChangeLogging = role == FileRole.ADMIN;
     startupSettings.forEach((name, value) -> setValue(Strings.toLowerCase(name), value, false));
     startupValues = state.sessionValues;
     startupStateBytes = state.estimateHeapBytes();

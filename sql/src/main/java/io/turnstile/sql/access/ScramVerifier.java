@@ -1,4 +1,4 @@
-package io.turnstile.pgwire;
+package io.turnstile.sql.access;
 
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
@@ -66,13 +66,13 @@ public final class ScramVerifier {
         ITERATION_COUNT, salt, generateBytes(KEY_SIZE_BYTES), generateBytes(KEY_SIZE_BYTES));
   }
 
-  static byte[] generateBytes(int count) {
+  public static byte[] generateBytes(int count) {
     byte[] bytes = new byte[count];
     RANDOM.nextBytes(bytes);
     return bytes;
   }
 
-  static String encodeBase64(byte[] bytes) {
+  public static String encodeBase64(byte[] bytes) {
     return Base64.getEncoder().encodeToString(bytes);
   }
 
@@ -91,12 +91,12 @@ public final class ScramVerifier {
     return MessageDigest.isEqual(storedKey, derive(password, salt, iterationCount).storedKey);
   }
 
-  String formatServerFirstMessage(String nonce) {
+  public String formatServerFirstMessage(String nonce) {
     return "r=" + nonce + ",s=" + encodeBase64(salt) + ",i=" + iterationCount;
   }
 
   /** Returns the server's signature if {@code proof} is valid for {@code authMessage}. */
-  Optional<byte[]> verifyProof(String authMessage, byte[] proof) {
+  public Optional<byte[]> verifyProof(String authMessage, byte[] proof) {
     byte[] clientKey = computeHmac(storedKey, authMessage);
     if (proof.length != clientKey.length) {
       return Optional.empty();

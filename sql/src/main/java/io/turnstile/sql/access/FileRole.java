@@ -1,10 +1,12 @@
-package io.turnstile.sql.session;
+package io.turnstile.sql.access;
 
 import java.util.Arrays;
 import java.util.Optional;
 
-/** What a user may do. An administrator has every role, and every role can read. */
-public enum Role {
+/**
+ * What a user of the users file may do. An administrator has every role, and every role can read.
+ */
+public enum FileRole {
   /** Also changes the schema. */
   ADMIN("admin"),
   /** Also writes and locks rows, and advances sequences. */
@@ -15,11 +17,11 @@ public enum Role {
 
   private final String displayName;
 
-  Role(String displayName) {
+  FileRole(String displayName) {
     this.displayName = displayName;
   }
 
-  public static Optional<Role> findByName(String displayName) {
+  public static Optional<FileRole> findByName(String displayName) {
     return Arrays.stream(values()).filter(role -> role.displayName.equals(displayName)).findFirst();
   }
 
@@ -27,7 +29,7 @@ public enum Role {
     return displayName;
   }
 
-  public boolean includes(Role other) {
+  public boolean includes(FileRole other) {
     return this == other || this == ADMIN || other == READ_ONLY;
   }
 }
