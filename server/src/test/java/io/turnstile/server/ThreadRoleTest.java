@@ -6,7 +6,6 @@ import io.turnstile.runtime.SystemEnvironment;
 import io.turnstile.server.ThreadRole.Duty;
 import io.turnstile.server.warmup.CodeWarmer;
 import io.turnstile.server.warmup.WarmUpGate;
-import io.turnstile.testing.KnownIssue;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +27,7 @@ final class ThreadRoleTest {
   @Test
   void warmUpAndItsNodeHaveTheLowestPriority() throws InterruptedException {
     assertThat(listWarmUpThreadNames())
+        .noneMatch(name -> ThreadRole.findByThreadName(name) == ThreadRole.STATEMENT)
         .filteredOn(name -> ThreadRole.findByThreadName(name) == ThreadRole.WARM_UP)
         .contains(CodeWarmer.THREAD_NAME, CodeWarmer.SCRATCH_THREAD_NAME);
     for (Duty duty : Duty.values()) {
@@ -37,15 +37,6 @@ final class ThreadRoleTest {
           .extracting(role -> role.getNiceIncrement(duty))
           .allMatch(increment -> increment <= warmUpIncrement || increment == ThreadRole.IDLE);
     }
-  }
-
-  @Test
-  void warmUpRunsNoThreadWithThePriorityOfStatements() throws InterruptedException {
-    List<String> names = listWarmUpThreadNames();
-    KnownIssue.expectFailure(
-        () ->
-            assertThat(names)
-                .noneMatch(name -> ThreadRole.findByThreadName(name) == ThreadRole.STATEMENT));
   }
 
   /** Runs two rounds, and returns the names of the threads that have started meanwhile. */
