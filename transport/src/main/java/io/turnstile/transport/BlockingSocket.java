@@ -7,7 +7,6 @@ import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import java.io.EOFException;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.NotYetConnectedException;
 import java.nio.channels.SocketChannel;
@@ -18,27 +17,14 @@ import java.nio.channels.SocketChannel;
  */
 abstract sealed class BlockingSocket {
   private static final class EpollSocket extends BlockingSocket {
-    private static final int SOL_SOCKET = 1;
-    private static final int SO_RCVLOWAT = 18;
-
     private final Socket socket;
-    private final MemorySegment pollRequest;
 
     EpollSocket(UnixChannel channel) throws IOException {
       super(channel);
       socket = (Socket) channel.fd();
-      pollRequest = LinuxCalls.createPollRequest(socket.intValue());
       if (!LinuxCalls.tryMakeBlocking(socket.intValue())) {
         throw new IOException("cannot clear O_NONBLOCK of descriptor=" + socket.intValue());
       }
-    }
-
-    @Override
-    void waitForBytes(int byteCount) throws IOException {
-      // A blocked recv would take a part of the bytes, and then await the whole mark again.
-      socket.setIntOpt(SOL_SOCKET, SO_RCVLOWAT, byteCount);
-      LinuxCalls.waitUntilReadable(pollRequest);
-      socket.setIntOpt(SOL_SOCKET, SO_RCVLOWAT, 1);
     }
 
     @Override
@@ -99,12 +85,6 @@ abstract sealed class BlockingSocket {
         ? new NioSocket(nioChannel)
         : new EpollSocket((UnixChannel) channel);
   }
-
-  /**
-   * Lets {@code byteCount} bytes, which the peer must send unasked, arrive before the thread wakes
-   * up. It may return earlier. See journal/bulk-path.md.
-   */
-  void waitForBytes(int byteCount) throws IOException {}
 
   /** Blocks until at least one byte has arrived. */
   final void readAvailable(ByteBuffer target) throws IOException {

@@ -91,11 +91,6 @@ final class FrameStream {
   /** Fills {@code target}. All but its ends go there without a copy, if it is direct. */
   void readFully(ByteBuffer target) throws IOException {
     ByteBuffer buffered = plaintext.bytes;
-    // Encryption only adds bytes, so at least these are still to come.
-    int missingBytes = target.remaining() - buffered.remaining() - ciphertext.bytes.remaining();
-    if (missingBytes >= TRANSFER_BYTES) {
-      socket.waitForBytes(missingBytes);
-    }
     while (target.hasRemaining()) {
       if (buffered.hasRemaining()) {
         int byteCount = Math.min(buffered.remaining(), target.remaining());

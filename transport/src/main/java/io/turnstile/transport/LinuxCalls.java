@@ -2,13 +2,10 @@ package io.turnstile.transport;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
-import java.lang.ref.Reference;
 
 /**
  * Functions of the C library, for use only where Netty's epoll transport is available. They share
@@ -20,13 +17,11 @@ final class LinuxCalls {
   static final long MAP_FAILED = -1;
 
   private static final int F_SETFL = 4;
-  private static final short POLLIN = 1;
   private static final int PROT_READ_WRITE = 3;
   private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
   private static final int MADV_HUGEPAGE = 14;
 
   private static final MemorySegment FCNTL = findFunction("fcntl");
-  private static final MemorySegment POLL = findFunction("poll");
   private static final MemorySegment MMAP = findFunction("mmap");
   private static final MemorySegment MUNMAP = findFunction("munmap");
   private static final MemorySegment MADVISE = findFunction("madvise");
@@ -41,20 +36,6 @@ final class LinuxCalls {
 
   static boolean tryMakeBlocking(int descriptor) {
     return (int) callFunction(FCNTL, descriptor, F_SETFL, 0, 0, 0) == 0;
-  }
-
-  /** Returns the {@code struct pollfd} that {@link #waitUntilReadable} takes. */
-  static MemorySegment createPollRequest(int descriptor) {
-    MemorySegment request = Arena.ofAuto().allocate(JAVA_LONG);
-    request.set(ValueLayout.JAVA_INT, 0, descriptor);
-    request.set(ValueLayout.JAVA_SHORT, Integer.BYTES, POLLIN);
-    return request;
-  }
-
-  /** Also returns after a signal, an error or a shutdown. */
-  static void waitUntilReadable(MemorySegment pollRequest) {
-    var _ = callFunction(POLL, pollRequest.address(), 1, /* third= */ -1, 0, 0);
-    Reference.reachabilityFence(pollRequest);
   }
 
   /** Returns the address of new memory, which takes no page until it is touched. */
