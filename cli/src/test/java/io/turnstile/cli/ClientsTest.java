@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import com.zaxxer.hikari.HikariDataSource;
 import io.turnstile.cli.TestCluster.CommandResult;
 import io.turnstile.server.SecretsDirectory;
+import io.turnstile.workload.Queries;
 import java.io.StringReader;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -82,6 +83,21 @@ final class ClientsTest {
           assertThat(rows.getBytes(1)).as("iteration %d", iteration).isEqualTo(value);
         }
       }
+    }
+  }
+
+  @Test
+  void clientsLogInWithChannelBindingAndWithDirectTls() throws Exception {
+    assertThat(clients.runSuccessfully("psql", "-XAtc", "SELECT 1", "channel_binding=require"))
+        .isEqualTo("1\n");
+    LocalCluster cluster = clients.getCluster();
+    String url =
+        clients.formatUrl(cluster.getNode(0).getSqlAddress().toString())
+            + "&sslNegotiation=direct&channelBinding=require";
+    try (Connection connection =
+        DriverManager.getConnection(
+            url, "reader", cluster.getSecrets().orElseThrow().readPassword("reader"))) {
+      assertThat(Queries.queryLong(connection, "SELECT 1")).isOne();
     }
   }
 

@@ -10,6 +10,9 @@ import java.util.List;
  * needs TLS and SCRAM-SHA-256. Thread-safe; no method blocks.
  */
 public interface PgSecurity {
+  /** The ALPN name that the TLS context must offer, for clients that skip the SSL request. */
+  String APPLICATION_PROTOCOL = "postgresql";
+
   SslContext getTlsContext();
 
   List<PgUser> getUsers();

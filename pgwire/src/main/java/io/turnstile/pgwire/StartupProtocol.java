@@ -38,6 +38,7 @@ final class StartupProtocol {
   private String databaseName = "";
   private boolean isReplication;
   private @Nullable ScramExchange exchange;
+  private Optional<byte[]> channelBinding = Optional.empty();
 
   /** Read together with the exchange's verifier, because the users can change in between. */
   private FileRole authenticatingRole = FileRole.READ_ONLY;
@@ -49,19 +50,20 @@ final class StartupProtocol {
   }
 
   /** Returns the login once it is complete. */
-  Optional<Login> handleMessage(Message message, boolean isEncrypted) {
+  Optional<Login> handleMessage(Message message, Optional<TlsStream> tls) {
     if (message.type() == MessageType.STARTUP) {
       readStartupMessage(message.createReader());
       server.getSessions().checkServing();
       if (!server.isSecure()) {
         return Optional.of(completeLogin(FileRole.ADMIN));
       }
-      if (!isEncrypted) {
+      if (tls.isEmpty()) {
         throw new SqlException(
                 SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "this server requires TLS")
             .withHint("Connect with sslmode=verify-full, verify-ca or require.");
       }
-      writer.writeAuthentication(AUTHENTICATION_SASL, ScramExchange.MECHANISM + "\0\0");
+      channelBinding = tls.get().computeChannelBinding();
+      writer.writeAuthentication(AUTHENTICATION_SASL, String.join("\0", listMechanisms()) + "\0\0");
     } else if (message.type() != MessageType.PASSWORD) {
       throw Message.createViolation("expected a SASL response, but received " + message.type());
     } else if (exchange == null) {
@@ -127,13 +129,22 @@ final class StartupProtocol {
     }
   }
 
+  private List<String> listMechanisms() {
+    return channelBinding.isPresent()
+        ? List.of(ScramExchange.BOUND_MECHANISM, ScramExchange.MECHANISM)
+        : List.of(ScramExchange.MECHANISM);
+  }
+
   private void startExchange(MessageReader reader) {
-    if (!reader.readString().equals(ScramExchange.MECHANISM)) {
-      throw Message.createViolation("the only SASL mechanism is " + ScramExchange.MECHANISM);
+    String mechanism = reader.readString();
+    if (!listMechanisms().contains(mechanism)) {
+      throw Message.createViolation("the SASL mechanisms are " + listMechanisms());
     }
     PgUser user = server.getUser(userName);
     authenticatingRole = user.role();
-    exchange = new ScramExchange(user.verifier(), reader.readText(reader.readInt()));
+    exchange =
+        new ScramExchange(
+            user.verifier(), mechanism, channelBinding, reader.readText(reader.readInt()));
     reader.expectEnd();
     writer.writeAuthentication(AUTHENTICATION_SASL_CONTINUE, exchange.getServerFirstMessage());
   }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.sql.access.ScramVerifier;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 final class ScramTest {
@@ -20,7 +22,8 @@ final class ScramTest {
 
   @Test
   void refusesAWrongProofNonceOrChannelBinding() {
-    var exchange = new ScramExchange(verifier, "n,,n=,r=abc");
+    var exchange =
+        new ScramExchange(verifier, ScramExchange.MECHANISM, Optional.empty(), "n,,n=,r=abc");
     String nonce = exchange.getServerFirstMessage().split(",", -1)[0];
     assertThat(exchange.verifyClientFinalMessage("c=biws," + nonce + ",p=" + WRONG_PROOF))
         .isEmpty();
@@ -29,7 +32,36 @@ final class ScramTest {
     assertThatThrownBy(
             () -> exchange.verifyClientFinalMessage("c=eSws," + nonce + ",p=" + WRONG_PROOF))
         .hasMessageContaining("binding");
-    assertThatThrownBy(() -> new ScramExchange(verifier, "p=tls-unique,,n=,r=abc"))
+    assertThatThrownBy(
+            () ->
+                new ScramExchange(
+                    verifier, ScramExchange.MECHANISM, Optional.empty(), "p=tls-unique,,n=,r=abc"))
         .hasMessageContaining("malformed");
+  }
+
+  @Test
+  void refusesADowngradeAndTheBindingOfAnotherCertificate() {
+    Optional<byte[]> binding = Optional.of(new byte[] {1});
+    String boundMessage = "p=tls-server-end-point,,n=,r=abc";
+    assertThatThrownBy(
+            () -> new ScramExchange(verifier, ScramExchange.MECHANISM, binding, "y,,n=,r=abc"))
+        .hasMessageContaining("negotiation");
+    assertThatThrownBy(
+            () ->
+                new ScramExchange(verifier, ScramExchange.BOUND_MECHANISM, binding, "n,,n=,r=abc"))
+        .hasMessageContaining("negotiation");
+    assertThatThrownBy(
+            () -> new ScramExchange(verifier, ScramExchange.MECHANISM, binding, boundMessage))
+        .hasMessageContaining("negotiation");
+    var exchange =
+        new ScramExchange(verifier, ScramExchange.BOUND_MECHANISM, binding, boundMessage);
+    String nonce = exchange.getServerFirstMessage().split(",", -1)[0];
+    String otherBinding =
+        ScramVerifier.encodeBase64("p=tls-server-end-point,,\2".getBytes(StandardCharsets.UTF_8));
+    assertThatThrownBy(
+            () ->
+                exchange.verifyClientFinalMessage(
+                    "c=" + otherBinding + "," + nonce + ",p=" + WRONG_PROOF))
+        .hasMessageContaining("does not match");
   }
 }

@@ -88,6 +88,7 @@ class PostgresDifferentialTest {
         "sessions",
         "activity",
         "spilling",
+        "networks",
         "ticket-sale"
       })
   void scriptMatchesPostgres(String name) throws IOException {

@@ -1,7 +1,9 @@
 package io.turnstile.server.security;
 
+import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.turnstile.pgwire.PgSecurity;
 import io.turnstile.server.SecretsDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,7 +43,14 @@ record NodeCertificate(SslContext tlsContext, Instant notBefore, Instant notAfte
                         "no CA in path=%s has signed node.crt; add the new CA to every node first"
                             .formatted(secrets.getCaCertificateFile()))));
     return new NodeCertificate(
-        SslContextBuilder.forServer(readMatchingKey(secrets, chain.getFirst()), chain).build(),
+        SslContextBuilder.forServer(readMatchingKey(secrets, chain.getFirst()), chain)
+            .applicationProtocolConfig(
+                new ApplicationProtocolConfig(
+                    ApplicationProtocolConfig.Protocol.ALPN,
+                    ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                    ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                    PgSecurity.APPLICATION_PROTOCOL))
+            .build(),
         Collections.max(
             certificates.stream().map(link -> link.getNotBefore().toInstant()).toList()),
         Collections.min(

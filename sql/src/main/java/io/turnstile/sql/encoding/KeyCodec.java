@@ -41,6 +41,7 @@ public final class KeyCodec {
     return switch (type.getKind()) {
       case INT2, INT4 -> SqlType.INT8;
       case FLOAT4 -> SqlType.FLOAT8;
+      case CIDR -> SqlType.INET;
       case VARCHAR, NAME -> SqlType.TEXT;
       default -> type;
     };
@@ -108,7 +109,7 @@ public final class KeyCodec {
     return switch (type.getKind()) {
       case TEXT, VARCHAR, NAME, CHAR_CODE ->
           new String(readBytes(key, start, end), StandardCharsets.UTF_8);
-      case BYTEA -> readBytes(key, start, end);
+      case BYTEA, INET, CIDR -> readBytes(key, start, end);
       case UUID -> {
         ByteBuffer buffer = ByteBuffer.wrap(key);
         yield new UUID(buffer.getLong(start + 1), buffer.getLong(start + 9));

@@ -75,7 +75,7 @@ public final class ValueCodec {
           TokenPacker.unpackText(input.readBytes());
       case UUID -> new UUID(input.readLong(), input.readLong());
       case BOOL -> input.readUnsignedByte() != 0;
-      case BYTEA -> input.readBytes();
+      case BYTEA, INET, CIDR -> input.readBytes();
       case ARRAY -> readArray(input, type.getElementType());
       case FLOAT4, FLOAT8 -> Double.longBitsToDouble(input.readLong());
       case NUMERIC -> {
@@ -104,7 +104,7 @@ public final class ValueCodec {
     switch (type.getKind()) {
       case INT2, INT4, INT8, OID, PG_LSN, XID8, ENUM, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
           input.readVarLong();
-      case TEXT, VARCHAR, CHAR, NAME, CHAR_CODE, JSON, JSONB, BYTEA ->
+      case TEXT, VARCHAR, CHAR, NAME, CHAR_CODE, JSON, JSONB, BYTEA, INET, CIDR ->
           input.skipBytes(input.readLength());
       case UUID -> input.skipBytes(2 * Long.BYTES);
       default -> readValue(input, type);

@@ -41,7 +41,8 @@ public final class Aggregates {
     for (SqlType type : SqlType.getBuiltInTypes()) {
       if (type.isComparable()
           && type.getKind() != SqlType.Kind.OBJECT_REFERENCE
-          && !Set.of(BOOL, VARCHAR, NAME, CHAR_CODE, BYTEA, SqlType.UUID, JSONB, UNKNOWN)
+          && !Set.of(
+                  BOOL, VARCHAR, NAME, CHAR_CODE, BYTEA, SqlType.UUID, JSONB, SqlType.CIDR, UNKNOWN)
               .contains(type)) {
         Stream.of("min", "max")
             .forEach(

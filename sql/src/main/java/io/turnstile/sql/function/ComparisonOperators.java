@@ -24,10 +24,11 @@ final class ComparisonOperators {
     }
   }
 
-  /** The other comparable types use the operators of {@code text} or {@code oid}. */
+  /** The other comparable types use the operators of {@code text}, {@code inet} or {@code oid}. */
   private static boolean hasOwnOperators(SqlType type) {
     return type.isComparable()
         && type != VARCHAR
+        && type != SqlType.CIDR
         && type != UNKNOWN
         && type.getKind() != SqlType.Kind.OBJECT_REFERENCE;
   }

@@ -29,7 +29,7 @@ public final class Functions {
   private static final Pattern UNSUPPORTED_NAMES =
       Pattern.compile(
           "(pg|regexp|json|jsonb|array|to|make|justify|has|txid|lo|ts|var|stddev|regr|covar|percentile|enum|inet|uuid|bit)_\\w+"
-              + "|host|overlay|timeofday|current_time|setseed|variance|stddev|corr|mode|xmlagg"
+              + "|overlay|timeofday|current_time|setseed|variance|stddev|corr|mode|xmlagg"
               + "|width_bucket|gcd|lcm|factorial|a?(sin|cos|tan)h?|atan2|cot|degrees|radians|cbrt|scale"
               + "|convert\\w*|[gs]et_(bit|byte)|string_to_table"
               + "|@@|@\\?|\\|/|\\|\\|/|\\^@");
@@ -52,6 +52,7 @@ public final class Functions {
     IntervalFunctions.register(REGISTRY);
     NumberFormatting.register(REGISTRY);
     TextHash.register(REGISTRY);
+    NetworkFunctions.register(REGISTRY);
     JsonFunctions.register(REGISTRY);
     JsonTextFunctions.register(REGISTRY);
     QuotingFunctions.register(REGISTRY);

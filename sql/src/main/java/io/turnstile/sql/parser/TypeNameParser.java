@@ -28,7 +28,7 @@ public final class TypeNameParser {
   private static final Set<String> UNSUPPORTED_TYPES =
       Set.of(
           """
-          timetz jsonpath xml money inet cidr macaddr macaddr8 bit varbit point line lseg box path
+          timetz jsonpath xml money macaddr macaddr8 bit varbit point line lseg box path
           polygon circle tsvector tsquery record int4range int8range numrange tsrange tstzrange
           daterange xid cid tid aclitem refcursor regoper regoperator regconfig
           regdictionary regcollation national nchar

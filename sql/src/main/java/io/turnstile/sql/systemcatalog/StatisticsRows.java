@@ -114,7 +114,7 @@ final class StatisticsRows {
                         listStoredIndexes(relation)
                             .filter(
                                 index ->
-                                    relation.index() != null || index.isPrimary()
+                                    (relation.index() != null || index.isPrimary())
                                         ? includesRelation
                                         : includesIndexes)
                             .mapToLong(index -> estimateBytes(catalog, index.getKeyRange()))

@@ -18,7 +18,7 @@ final class TypeRows {
   private static final List<SqlType> PATTERN_CLASS_TYPES =
       List.of(SqlType.TEXT, SqlType.VARCHAR, SqlType.CHAR);
   private static final Pattern UNDERSCORED_INPUT =
-      Pattern.compile("numeric|uuid|date|time.*|interval|jsonb?|void|pg_lsn");
+      Pattern.compile("numeric|uuid|date|time.*|interval|jsonb?|void|pg_lsn|inet|cidr");
 
   /** The only functions that the catalogs name. */
   static final List<String> INPUT_FUNCTIONS =
@@ -115,7 +115,7 @@ final class TypeRows {
   }
 
   static String getStorage(SqlType type) {
-    return type == SqlType.NUMERIC
+    return type == SqlType.NUMERIC || type.getCategory() == SqlType.Category.NETWORK
         ? "m"
         : type.getSizeBytes() == -1 && !type.isVector() ? "x" : "p";
   }
@@ -164,7 +164,9 @@ final class TypeRows {
   static String getDefaultOperatorClass(SqlType type) {
     return (type.getKind() == SqlType.Kind.ENUM
             ? "enum"
-            : type == SqlType.VARCHAR ? "text" : type.getCatalogName())
+            : type == SqlType.VARCHAR
+                ? "text"
+                : type == SqlType.CIDR ? "inet" : type.getCatalogName())
         + "_ops";
   }
 

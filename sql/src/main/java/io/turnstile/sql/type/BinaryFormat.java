@@ -43,6 +43,7 @@ public final class BinaryFormat {
           type.formatText(value, OutputStyle.CANONICAL).getBytes(StandardCharsets.UTF_8);
       case CHAR_CODE -> Arrays.copyOf(((String) value).getBytes(StandardCharsets.UTF_8), 1);
       case JSONB -> ((char) JSONB_VERSION + (String) value).getBytes(StandardCharsets.UTF_8);
+      case INET, CIDR -> NetworkAddress.fromValue((byte[]) value).encodeBinary(type);
       case BYTEA -> (byte[]) value;
       case UUID ->
           ByteBuffer.allocate(16)
@@ -95,6 +96,10 @@ public final class BinaryFormat {
         }
         yield time;
       }
+      case INET, CIDR ->
+          NetworkAddress.decodeBinary(type, input)
+              .orElseThrow(() -> createInvalidFormat(type))
+              .toValue();
       case BYTEA -> readRemaining(input);
       case UUID -> new UUID(input.getLong(), input.getLong());
       case DATE -> {

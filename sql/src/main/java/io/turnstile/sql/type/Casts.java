@@ -58,6 +58,7 @@ public final class Casts {
     addNumberCasts();
     addDateTimeCasts();
     addOidCasts();
+    addNetworkCasts();
     add(
         JSON,
         JSONB,
@@ -155,6 +156,22 @@ public final class Casts {
     }
     add(NAME, TEXT, IMPLICIT, Cast.IDENTITY);
     add(CHAR_CODE, TEXT, IMPLICIT, Cast.IDENTITY);
+  }
+
+  private static void addNetworkCasts() {
+    add(SqlType.CIDR, SqlType.INET, IMPLICIT, Cast.IDENTITY);
+    add(
+        SqlType.INET,
+        SqlType.CIDR,
+        ASSIGNMENT,
+        (value, _) -> NetworkAddress.fromValue((byte[]) value).toNetwork().toValue());
+    for (SqlType target : List.of(TEXT, VARCHAR, CHAR)) {
+      add(
+          SqlType.INET,
+          target,
+          ASSIGNMENT,
+          (value, _) -> NetworkAddress.fromValue((byte[]) value).format(false));
+    }
   }
 
   private static void addOidCasts() {

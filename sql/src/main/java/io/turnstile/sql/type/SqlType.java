@@ -68,6 +68,10 @@ public final class SqlType {
     PG_LSN,
     /** {@link Long}; see {@link UnsignedValues}. */
     XID8,
+    /** {@code byte[]}; see {@link NetworkAddress}. */
+    INET,
+    /** {@code byte[]}: as {@link #INET}, without host bits. */
+    CIDR,
     /** The empty {@link String}. */
     VOID,
     /** {@link String}: a literal or parameter whose type is not yet inferred. */
@@ -95,6 +99,7 @@ public final class SqlType {
     TIMESPAN('T'),
     ARRAY('A'),
     ENUM('E'),
+    NETWORK('I'),
     PSEUDO('P'),
     INTERNAL('Z'),
     OTHER('U'),
@@ -155,6 +160,8 @@ public final class SqlType {
   public static final SqlType OID = define(Kind.OID, 26, 1028, "oid", "oid", 4);
   public static final SqlType PG_LSN = define(Kind.PG_LSN, 3220, 3221, "pg_lsn", "pg_lsn", 8);
   public static final SqlType XID8 = define(Kind.XID8, 5069, 271, "xid8", "xid8", 8);
+  public static final SqlType INET = define(Kind.INET, 869, 1041, "inet", "inet", -1);
+  public static final SqlType CIDR = define(Kind.CIDR, 650, 651, "cidr", "cidr", -1);
   public static final SqlType REGCLASS = defineReference(2205, 2210, "regclass");
   public static final SqlType REGTYPE = defineReference(2206, 2211, "regtype");
   public static final SqlType REGPROC = defineReference(24, 1008, "regproc");
@@ -401,6 +408,7 @@ public final class SqlType {
       case VOID, RECORD -> Category.PSEUDO;
       case CHAR_CODE -> Category.INTERNAL;
       case BYTEA, UUID, JSON, JSONB, PG_LSN, XID8 -> Category.OTHER;
+      case INET, CIDR -> Category.NETWORK;
       case UNKNOWN -> Category.UNKNOWN;
     };
   }
@@ -408,7 +416,7 @@ public final class SqlType {
   /** Returns whether overload resolution prefers this type within its category. */
   public boolean isPreferred() {
     return switch (kind) {
-      case BOOL, FLOAT8, OID, TEXT, TIMESTAMPTZ, INTERVAL -> true;
+      case BOOL, FLOAT8, OID, TEXT, TIMESTAMPTZ, INTERVAL, INET -> true;
       default -> false;
     };
   }

@@ -37,6 +37,7 @@ final class TextFormat {
       case OID -> Numbers.parseOid(text);
       case PG_LSN -> UnsignedValues.fromBits(UnsignedValues.parseLsn(text));
       case XID8 -> UnsignedValues.fromBits(UnsignedValues.parseTransactionId(text));
+      case INET, CIDR -> NetworkAddress.parse(type, text).toValue();
       case VOID -> "";
       case ENUM -> type.getEnumType().parseLabel(text);
       case OBJECT_REFERENCE, RECORD ->
@@ -55,6 +56,7 @@ final class TextFormat {
       case INT2, INT4, INT8, OID, UUID -> value.toString();
       case PG_LSN -> UnsignedValues.formatLsn(UnsignedValues.toBits((Long) value));
       case XID8 -> Long.toUnsignedString(UnsignedValues.toBits((Long) value));
+      case INET, CIDR -> NetworkAddress.fromValue((byte[]) value).format(type == SqlType.INET);
       case BOOL -> (Boolean) value ? "t" : "f";
       case FLOAT4, FLOAT8 -> Numbers.formatFloat(type, (Double) value);
       case NUMERIC -> ((BigDecimal) value).toPlainString();

@@ -25,7 +25,7 @@ final class ValueOrder {
       case CHAR ->
           Strings.compare(
               Strings.stripPadding((String) left), Strings.stripPadding((String) right));
-      case BYTEA -> Arrays.compareUnsigned((byte[]) left, (byte[]) right);
+      case BYTEA, INET, CIDR -> Arrays.compareUnsigned((byte[]) left, (byte[]) right);
       case UUID -> compareUuids((UUID) left, (UUID) right);
       case INTERVAL ->
           ((Interval) left).getSpanMicros().compareTo(((Interval) right).getSpanMicros());
@@ -45,7 +45,7 @@ final class ValueOrder {
       case OBJECT_REFERENCE -> ((ObjectReference) value).oid();
       case NUMERIC -> ((BigDecimal) value).stripTrailingZeros();
       case CHAR -> Strings.stripPadding((String) value);
-      case BYTEA -> ByteBuffer.wrap((byte[]) value);
+      case BYTEA, INET, CIDR -> ByteBuffer.wrap((byte[]) value);
       case INTERVAL -> ((Interval) value).getSpanMicros();
       case JSONB -> Json.formatWithoutTrailingZeros(Json.parse((String) value));
       default ->
