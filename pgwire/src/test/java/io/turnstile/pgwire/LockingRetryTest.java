@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A client that retries a locking query on one connection does not starve. */
 final class LockingRetryTest extends ServerTestBase {
-  private static final int MAX_ATTEMPT_COUNT = 4;
+  private static final int MAX_ATTEMPT_COUNT = 2;
 
   private WireClient writer;
 
@@ -30,7 +30,7 @@ final class LockingRetryTest extends ServerTestBase {
 DECLARE c CURSOR FOR SELECT id FROM items FOR UPDATE; FETCH 1 c | UPDATE items SET total = 0 WHERE id = 1 + %d | FETCH ALL c
 SELECT id FROM items LIMIT 100 FOR UPDATE SKIP LOCKED           | INSERT INTO items VALUES (10 + %d, 0)        | SELECT 1
 """)
-  void fourthAttemptMakesTheWriterWait(String query, String write, String lastQuery)
+  void secondAttemptMakesTheWriterWait(String query, String write, String lastQuery)
       throws IOException {
     for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
       assertThat(client.query("BEGIN; " + query)).endsWith("Z:T");

@@ -64,8 +64,8 @@ final class PortalTest extends ServerTestBase {
   }
 
   @Test
-  void boundLockingQueryOfAStarvingClientReturnsARowWhoseChangeWasRolledBack() throws IOException {
-    replica.isClientStarving = true;
+  void boundLockingQueryWithHotRowsReturnsARowWhoseChangeWasRolledBack() throws IOException {
+    replica.hasHotRows = true;
     assertThat(fetchAcrossRolledBackUpdate("FOR UPDATE")).isEqualTo("D:2 s Z:T");
   }
 
@@ -312,8 +312,8 @@ final class PortalTest extends ServerTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void writeDoesNotBufferABoundQuery(boolean isClientStarving) throws IOException {
-    replica.isClientStarving = isClientStarving;
+  void writeDoesNotBufferABoundQuery(boolean hasHotRows) throws IOException {
+    replica.hasHotRows = hasHotRows;
     bindPortal("SELECT id FROM items, generate_series(1, 100000000)");
     assertThat(client.query("DELETE FROM items")).isEqualTo("C:DELETE 1 Z:T");
     assertThat(executePortal(2)).isEqualTo("D:1 D:1 s Z:T");

@@ -30,10 +30,10 @@ final class RetryTest extends ServerTestBase {
   @Test
   void deadlockWhileARetryLocksItsTablesIsRetried() throws IOException {
     replica.commitFailures.add(Optional.of(TransactionException.Reason.CONFLICT));
-    replica.relationLockFailures.add(Optional.empty());
-    replica.relationLockFailures.add(Optional.of(TransactionException.Reason.DEADLOCK));
+    replica.retryLockFailures.add(Optional.empty());
+    replica.retryLockFailures.add(Optional.of(TransactionException.Reason.DEADLOCK));
     assertThat(client.query(INCREMENT)).isEqualTo("T D:11 C:UPDATE 1 Z:I");
-    assertThat(replica.relationLockFailures).isEmpty();
+    assertThat(replica.retryLockFailures).isEmpty();
     assertThat(client.query("SELECT total FROM items")).isEqualTo("T D:11 C:SELECT 1 Z:I");
   }
 
@@ -289,14 +289,13 @@ final class RetryTest extends ServerTestBase {
   }
 
   @Test
-  void starvingImplicitTransactionProtectsTheReadsThatPrecedeItsWrite() throws IOException {
-    replica.isClientStarving = true;
-
+  void implicitTransactionLocksLostAccessesBeforeTheQueryThatPrecedesItsWrite() throws IOException {
+    replica.retryLockCallCount.set(0);
     assertThat(client.query("SELECT sum(total) FROM items")).endsWith("C:SELECT 1 Z:I");
-    assertThat(replica.readProtectionCount).hasValue(0);
+    assertThat(replica.retryLockCallCount).hasValue(0);
 
     assertThat(client.query("SELECT sum(total) FROM items; UPDATE items SET total = 11"))
         .endsWith("C:UPDATE 1 Z:I");
-    assertThat(replica.readProtectionCount).hasValue(2);
+    assertThat(replica.retryLockCallCount).hasValue(2);
   }
 }

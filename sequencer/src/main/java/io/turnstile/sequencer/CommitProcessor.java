@@ -3,42 +3,34 @@ package io.turnstile.sequencer;
 import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.conflict.ConflictChecker;
+import io.turnstile.sequencer.lock.KeySet;
 import io.turnstile.sequencer.lock.LockTable;
-import io.turnstile.sequencer.lock.ReadProtections;
+import io.turnstile.sequencer.lock.ReadLocks;
 import io.turnstile.sequencer.protocol.CommitBytes;
 import io.turnstile.sequencer.protocol.EncodedWrites;
 import io.turnstile.sequencer.protocol.KeyHashes;
+import io.turnstile.sequencer.protocol.LockKind;
 import io.turnstile.sequencer.protocol.Operation;
 import io.turnstile.sequencer.protocol.Operation.LockPolicy;
 import io.turnstile.sequencer.protocol.Outcome;
 import io.turnstile.sequencer.protocol.StagedWrites;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Logs a submission, queues it for locks, or refuses it. Owned by the sequencer's event loop. */
 final class CommitProcessor {
   private static final int MAX_SUCCESSOR_COUNT = 128;
-
-  /** After this many restarts, age decides a commit's deadlocks, so that it cannot starve. */
-  private static final int MAX_PREFERRED_RESTART_COUNT = 3;
-
-  /**
-   * A protected range inside a bounding range need not contain a staged key. After this many waits
-   * for such ranges a commit ignores them, so that unrelated readers cannot starve it.
-   */
-  private static final int MAX_BOUNDING_RANGE_WAIT_COUNT = 8;
+  private static final long[] NO_HASHES = {};
 
   private final GroupCommit groupCommit;
   private final CommitReplier replier;
   private final ConflictChecker checker;
   private final LockService locks;
   private final LockTable lockTable;
-  private final ReadProtections protections;
+  private final ReadLocks readLocks;
   private final SequencerStatistics statistics;
   private final Consumer<Submission> readmission;
   private final long maxWaitingBytes;
@@ -63,7 +55,7 @@ final class CommitProcessor {
     this.maxWaitingBytes = maxWaitingBytes;
     this.readmission = readmission;
     lockTable = locks.getLockTable();
-    protections = locks.getProtections();
+    readLocks = locks.getReadLocks();
   }
 
   void decideCommit(Submission submission) {
@@ -81,12 +73,7 @@ final class CommitProcessor {
       refuseCommit(submission, conflicts);
       return;
     }
-    if (tryQueueForStagedWrites(submission)) {
-      return;
-    }
-    long[] blockingHashes = findBlockingLocks(submission);
-    if (blockingHashes.length > 0) {
-      acquireForCommit(submission, blockingHashes, () -> readmission.accept(submission));
+    if (tryQueueForLocks(submission)) {
       return;
     }
     if (submission.commit().mutations().isEmpty()) {
@@ -99,69 +86,79 @@ final class CommitProcessor {
     locks.releaseTransaction(session, submission.commit().transactionId());
   }
 
-  /** Returns whether it has queued a publication, because others hold locks on its writes. */
-  private boolean tryQueueForStagedWrites(Submission submission) {
+  /** Returns whether others have locked any of the writes, so that it is decided again later. */
+  private boolean tryQueueForLocks(Submission submission) {
+    long[] blockingHashes = findBlockingLocks(submission);
+    if (blockingHashes.length == 0) {
+      return false;
+    }
     StagedWrites staged = submission.commit().stagedWrites();
-    if (staged.isEmpty()) {
-      return false;
+    if (!staged.isEmpty()
+        && LongStream.of(blockingHashes).anyMatch(hash -> hash != staged.directoryHash())
+        && releaseDirectory(submission.getOrCreateState(), staged)) {
+      // The release can log other commits, so the checks must be repeated.
+      readmission.accept(submission);
+    } else {
+      acquireForCommit(submission, blockingHashes, () -> readmission.accept(submission));
     }
-    TransactionState state = submission.getOrCreateState();
-    if (!hasOtherLocks(state)) {
-      return false;
-    }
-    long[] contendedHashes =
-        findContendedKeys(state, staged).limit(LockService.LOCK_ALLOWANCE_COUNT).toArray();
-    long[] protectionHashes =
-        submission.commit().lockPolicy() == LockPolicy.IGNORE_READ_PROTECTIONS
-                || contendedHashes.length > 0
-            ? new long[0]
-            : chooseStagedProtections(state, staged);
-    if (contendedHashes.length == 0 && protectionHashes.length == 0) {
-      if (submission
-              .getLockableHashes()
-              .filter(hash -> hash != staged.directoryHash())
-              .anyMatch(hash -> lockTable.isLockedByOther(hash, state.lockOwner))
-          && lockTable.isHeldBy(staged.directoryHash(), state.lockOwner)) {
-        // The release can log other commits, so the conflict check must be repeated.
-        releaseDirectory(state, staged);
-        readmission.accept(submission);
-        return true;
-      }
-      return false;
-    }
-    releaseDirectory(state, staged);
-    acquireForCommit(
-        submission,
-        contendedHashes.length == 0
-            ? protectionHashes
-            : chooseStagedKeyLocks(submission, contendedHashes),
-        () -> readmission.accept(submission));
     return true;
   }
 
-  private long[] chooseStagedProtections(TransactionState state, StagedWrites staged) {
-    if (state.boundingRangeWaitCount < MAX_BOUNDING_RANGE_WAIT_COUNT) {
-      long[] lockHashes = protections.findLocksOfRanges(state.lockOwner, staged.boundingRanges());
+  private long[] findBlockingLocks(Submission submission) {
+    Operation.Commit commit = submission.commit();
+    StagedWrites staged = commit.stagedWrites();
+    if (readLocks.hasGrantedDeclarations()
+        && commit.lockPolicy() != LockPolicy.BYPASS
+        && commit.lockPolicy() != LockPolicy.IGNORE_READ_PROTECTIONS) {
+      long[] lockHashes =
+          readLocks.queueCommit(
+              submission.getOrCreateState().lockOwner,
+              new KeySet()
+                  .addWrites(submission.writes())
+                  .add(staged.keys(), staged.boundingRanges()));
       if (lockHashes.length > 0) {
-        state.boundingRangeWaitCount++;
         return lockHashes;
       }
     }
-    return protections.findLocksOfKeys(state.lockOwner, staged.keys().values());
+    TransactionState state = submission.findState();
+    LockTable.Owner owner = state == null ? null : state.lockOwner;
+    for (int i = 0; i < submission.writeHashes().length; i++) {
+      if (submission.isLockable(i)
+          && lockTable.isLockedByOther(submission.writeHashes()[i], owner)) {
+        return chooseKeyLocks(submission, hash -> lockTable.isLockedByOther(hash, owner));
+      }
+    }
+    return !staged.isEmpty() && locks.isAnyLockedByOther(staged.keys(), state)
+        ? chooseKeyLocks(submission, hash -> lockTable.isLockedByOther(hash, owner))
+        : NO_HASHES;
   }
 
-  /** Like {@link #chooseKeyLocks}, for the staged keys. */
-  private long[] chooseStagedKeyLocks(Submission submission, long[] contendedHashes) {
-    Operation.Commit commit = submission.commit();
-    long[] postponedHashes = commit.postponedLocks().values();
+  /**
+   * Returns the keys to lock, in order: those of its earlier statements, and then the contended
+   * ones. After a revocation it locks all, so that it forms no cycle with locks in key order.
+   */
+  private long[] chooseKeyLocks(Submission submission, LongPredicate isContended) {
+    TransactionState state = submission.getOrCreateState();
+    StagedWrites staged = submission.commit().stagedWrites();
+    boolean shouldLockAll = state.lockOwner.getRevocationCount() > 0;
     long[] hashes =
-        wasRestarted(submission) ? commit.stagedWrites().keys().values() : contendedHashes;
-    if (!locks.hasCapacityForOptionalLocks(
-        submission.getOrCreateState(), postponedHashes.length + hashes.length)) {
-      submission.getOrCreateState().hasOmittedLocks = true;
-      return contendedHashes;
+        LongStream.concat(LongStream.of(staged.keys().values()), submission.getLockableHashes())
+            .filter(hash -> !isDirectory(staged, hash))
+            .filter(hash -> shouldLockAll || isContended.test(hash))
+            .toArray();
+    if (!staged.isEmpty()
+        && isContended.test(staged.directoryHash())
+        && !locks.isAnyLockedByOther(new KeyHashes(hashes), state)) {
+      return new long[] {staged.directoryHash()};
     }
-    return LongStream.concat(LongStream.of(postponedHashes), LongStream.of(hashes)).toArray();
+    return hashes.length == 0
+        ? hashes
+        : locks.limitKeys(
+            state, LockService.concat(submission.commit().postponedLocks().values(), hashes));
+  }
+
+  private static boolean isDirectory(StagedWrites staged, long keyHash) {
+    return !staged.isEmpty() && keyHash == staged.directoryHash();
   }
 
   /** Keeps the key locks that it has waited for, if the lock table has capacity for them. */
@@ -172,27 +169,33 @@ final class CommitProcessor {
       return;
     }
     StagedWrites staged = request.stagedWrites();
-    long[] protectionHashes = protections.findLocksOfKeys(state.lockOwner, staged.keys().values());
+    Runnable repetition = () -> awaitStagedKeys(session, requestId, request);
+    long[] readLockHashes =
+        readLocks.hasGrantedDeclarations()
+            ? readLocks.queueCommit(
+                state.lockOwner, new KeySet().add(staged.keys(), staged.boundingRanges()))
+            : NO_HASHES;
     long[] blockingHashes =
-        LongStream.concat(findContendedKeys(state, staged), LongStream.of(protectionHashes))
-            .toArray();
-    if (blockingHashes.length > 0) {
-      releaseDirectory(state, staged);
+        readLockHashes.length > 0 ? readLockHashes : findContendedKeys(state, staged).toArray();
+    if (blockingHashes.length > 0 && releaseDirectory(state, staged)) {
+      repetition.run();
+      return;
     }
-    setDeadlockPolicy(state, request.hasSentResults());
+    Runnable reply =
+        () -> {
+          if (locks.countImplicitCapacity(state) < 0) {
+            lockTable.releaseKeys(state.lockOwner, blockingHashes);
+          }
+          session.sendReply(requestId, new Outcome.Success(0));
+        };
     acquireLocks(
         session,
         requestId,
         state,
         blockingHashes,
         false,
-        () -> {
-          lockTable.releaseKeys(
-              state.lockOwner,
-              locks.hasCapacityForOptionalLocks(state, 0) ? protectionHashes : blockingHashes);
-          session.sendReply(requestId, new Outcome.Success(0));
-        },
-        () -> awaitStagedKeys(session, requestId, request));
+        readLockHashes.length > 0 ? repetition : reply,
+        repetition);
   }
 
   private boolean hasOtherLocks(TransactionState state) {
@@ -207,18 +210,16 @@ final class CommitProcessor {
   /**
    * A refused publication locks the stage directory, and may protect its read of it. Keeping either
    * during a wait would deadlock with a holder that writes its row, and block other publications.
+   *
+   * @return whether it held either
    */
-  private void releaseDirectory(TransactionState state, StagedWrites staged) {
-    protections.releaseReadsAndLock(state.lockOwner);
-    lockTable.releaseKeys(state.lockOwner, new long[] {staged.directoryHash()});
-  }
-
-  private static void setDeadlockPolicy(TransactionState state, boolean hasSentResults) {
-    state.lockOwner.setPreferredVictim(
-        state.hasExplicitLocks
-            ? state.hasOmittedLocks && !hasSentResults
-            : state.restartCount < MAX_PREFERRED_RESTART_COUNT);
-    state.lockOwner.setKeepLocksAtDeadlock(false);
+  private boolean releaseDirectory(TransactionState state, StagedWrites staged) {
+    long[] readLockHashes = readLocks.removeDeclarations(state.lockOwner);
+    boolean isHeld =
+        readLockHashes.length > 0 || lockTable.isHeldBy(staged.directoryHash(), state.lockOwner);
+    lockTable.releaseKeys(
+        state.lockOwner, LockService.concat(readLockHashes, new long[] {staged.directoryHash()}));
+    return isHeld;
   }
 
   private ConflictChecker.Conflicts findConflicts(Submission submission) {
@@ -236,77 +237,6 @@ final class CommitProcessor {
           groupCommit.getAppendedPosition());
     }
     return conflicts;
-  }
-
-  private long[] findBlockingLocks(Submission submission) {
-    TransactionState state = submission.findState();
-    LockTable.Owner owner = state == null ? null : state.lockOwner;
-    LongStream.Builder lockHashes = LongStream.builder();
-    LockPolicy policy = submission.commit().lockPolicy();
-    if (policy != LockPolicy.BYPASS
-        && policy != LockPolicy.IGNORE_READ_PROTECTIONS
-        && !protections.isEmpty()) {
-      // The publication of a stage shows as a range deletion at the start of its relation.
-      protections.findBlockingLocks(owner, submission.writes(), lockHashes);
-    }
-    for (int i = 0; i < submission.writeHashes().length; i++) {
-
-      long keyHash = submission.writeHashes()[i];
-      if (submission.isLockable(i) && lockTable.isLockedByOther(keyHash, owner)) {
-        lockHashes.add(keyHash);
-      }
-    }
-    long[] blockingHashes = lockHashes.build().toArray();
-    boolean shouldLockAll = wasRestarted(submission);
-    if (blockingHashes.length == 0
-        || (!shouldLockAll
-            && blockingHashes.length <= LockService.LOCK_ALLOWANCE_COUNT
-            && submission.commit().postponedLocks().values().length == 0)) {
-      return blockingHashes;
-    }
-    Set<Long> writtenHashes = submission.getLockableHashes().boxed().collect(Collectors.toSet());
-    return LongStream.concat(
-            LongStream.of(blockingHashes).filter(hash -> !writtenHashes.contains(hash)),
-            LongStream.of(
-                chooseKeyLocks(
-                    submission, shouldLockAll, hash -> lockTable.isLockedByOther(hash, owner))))
-        .toArray();
-  }
-
-  /**
-   * Returns the keys to lock, in order. If the lock table is too full, those are only the first few
-   * keys and the first contended ones, and the commit is checked against the others when it is
-   * decided again.
-   */
-  private long[] chooseKeyLocks(
-      Submission submission, boolean shouldLockAll, LongPredicate isContended) {
-    long[] hashes =
-        submission
-            .getLockableHashes()
-            .filter(hash -> shouldLockAll || isContended.test(hash))
-            .toArray();
-    if (hashes.length == 0) {
-      return hashes;
-    }
-    long[] postponedHashes = submission.commit().postponedLocks().values();
-    if (!locks.hasCapacityForOptionalLocks(
-        submission.getOrCreateState(), postponedHashes.length + hashes.length)) {
-      submission.getOrCreateState().hasOmittedLocks = true;
-      return LongStream.concat(
-              LongStream.concat(LongStream.of(postponedHashes), LongStream.of(hashes))
-                  .limit(Operation.Lock.OPTIONAL_KEY_ALLOWANCE_COUNT),
-              LongStream.of(hashes).filter(isContended))
-          .limit(LockService.LOCK_ALLOWANCE_COUNT)
-          .toArray();
-    }
-    return postponedHashes.length == 0
-        ? hashes
-        : LongStream.concat(LongStream.of(postponedHashes), LongStream.of(hashes)).toArray();
-  }
-
-  private static boolean wasRestarted(Submission submission) {
-    TransactionState state = submission.findState();
-    return state != null && state.restartCount > 0;
   }
 
   private void appendCommit(Submission submission) {
@@ -333,22 +263,22 @@ final class CommitProcessor {
   }
 
   private void refuseCommit(Submission submission, ConflictChecker.Conflicts conflicts) {
-    boolean shouldLockAll =
-        submission.commit().lockPolicy() == LockPolicy.ALL || wasRestarted(submission);
     statistics.staleCount.increment();
     acquireForCommit(
         submission,
-        chooseKeyLocks(submission, shouldLockAll, conflicts::containsKey),
+        chooseKeyLocks(submission, conflicts::containsKey),
         () -> replyStale(submission, conflicts));
+    TransactionState state = submission.findState();
+    // Most refusals of a publication are for the directory, so it keeps its position in the queue.
+    if (state != null && submission.commit().stagedWrites().isEmpty()) {
+      readLocks.removeCommit(state.lockOwner);
+    }
   }
 
   /** Tells the origin, which now holds its locks, what a retry must see. */
   private void replyStale(Submission submission, ConflictChecker.Conflicts conflicts) {
     LockTable.Owner owner = submission.getOrCreateState().lockOwner;
     Operation.Commit commit = submission.commit();
-    if (commit.lockPolicy() == LockPolicy.ALL) {
-      protections.protectCommit(owner, commit.reads());
-    }
     boolean acceptsValues = commit.lockPolicy() == LockPolicy.CONFLICTING_WRITES_WITH_VALUES;
     ConflictChecker.RetryInput retry =
         checker.findRetryInput(
@@ -393,7 +323,6 @@ final class CommitProcessor {
     TransactionState state = submission.getOrCreateState();
     OriginSession session = submission.session();
     long requestId = submission.requestId();
-    setDeadlockPolicy(state, submission.commit().hasSentResults());
     long retainedBytes = submission.countRetainedBytes();
     boolean isBulk = CommitBytes.isBulk(retainedBytes);
     long classBytes = isBulk ? waitingBytes.bulk() : waitingBytes.small();
@@ -416,7 +345,7 @@ final class CommitProcessor {
     }
   }
 
-  /** {@code onRestart} runs if a deadlock has taken only locks that the origin did not ask for. */
+  /** {@code onRestart} runs after {@link LockTable.Result#REVOKED}. */
   private void acquireLocks(
       OriginSession session,
       long requestId,
@@ -431,7 +360,8 @@ final class CommitProcessor {
     lockTable.acquire(
         state.lockOwner,
         keyHashes,
-        keyHashes.length,
+        0,
+        LockKind.SPECULATIVE,
         result -> {
           dequeueSubmission(state);
           if (session.isClosed()) {
@@ -440,15 +370,7 @@ final class CommitProcessor {
           if (shouldReportWait) {
             session.sendReply(requestId, new Outcome.LockWait(false));
           }
-          if (result == LockTable.Result.GRANTED) {
-            onGranted.run();
-          } else if (result == LockTable.Result.DEADLOCK && !state.hasExplicitLocks) {
-            protections.releaseReads(state.lockOwner);
-            state.restartCount++;
-            onRestart.run();
-          } else {
-            locks.replyLockFailure(session, requestId, state, result);
-          }
+          locks.handleResult(session, requestId, state, result, onGranted, onRestart);
         });
   }
 

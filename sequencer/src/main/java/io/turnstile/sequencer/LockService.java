@@ -1,11 +1,14 @@
 package io.turnstile.sequencer;
 
+import io.turnstile.log.KeyRange;
 import io.turnstile.sequencer.conflict.ConflictChecker;
+import io.turnstile.sequencer.lock.KeySet;
 import io.turnstile.sequencer.lock.LockTable;
 import io.turnstile.sequencer.lock.LockUse;
-import io.turnstile.sequencer.lock.ReadProtections;
+import io.turnstile.sequencer.lock.ReadLocks;
 import io.turnstile.sequencer.protocol.KeyHashes;
 import io.turnstile.sequencer.protocol.LockEpoch;
+import io.turnstile.sequencer.protocol.LockKind;
 import io.turnstile.sequencer.protocol.Operation;
 import io.turnstile.sequencer.protocol.Outcome;
 import io.turnstile.sequencer.protocol.ReadFootprint;
@@ -17,7 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,18 +32,12 @@ final class LockService {
   /** A transaction can have this many locks whatever the others hold. */
   static final int LOCK_ALLOWANCE_COUNT = 1024;
 
-  /**
-   * Small transactions share {@code maxLockCount} divided by this as optional locks, even in a full
-   * table.
-   */
-  private static final int OPTIONAL_RESERVE_DIVISOR = 16;
-
   private final int maxLockCount;
   private final GroupCommit groupCommit;
   private final ConflictChecker checker;
   private final SequencerStatistics statistics;
   private final LockTable lockTable = new LockTable();
-  private final ReadProtections protections = new ReadProtections(lockTable);
+  private final ReadLocks readLocks = new ReadLocks(lockTable);
 
   LockService(
       GroupCommit groupCommit,
@@ -57,8 +54,8 @@ final class LockService {
     return lockTable;
   }
 
-  ReadProtections getProtections() {
-    return protections;
+  ReadLocks getReadLocks() {
+    return readLocks;
   }
 
   boolean isAnyLockedByOther(KeyHashes keys, @Nullable TransactionState state) {
@@ -76,71 +73,123 @@ final class LockService {
       session.sendReply(requestId, new Outcome.LockNotAvailable());
       return;
     }
-    long[] keyHashes = lock.keys().values();
+    long[] requestedHashes = lock.keys().values();
+    boolean isExplicit = lock.kind() == LockKind.EXPLICIT;
+    if (isExplicit && exceedsLockLimit(state, countNewKeys(state, requestedHashes))) {
+      session.sendReply(requestId, new Outcome.TooManyLocks(maxLockCount));
+      return;
+    }
+    long[] postponedHashes = omitBeyondCapacity(state, lock.postponedLocks().values());
+    long[] allHashes = truncateAfterWait(state, concat(postponedHashes, requestedHashes), 1);
+    int speculativeCount = Math.min(postponedHashes.length, allHashes.length);
+    int keyCount = allHashes.length - speculativeCount;
+    boolean isPartial = keyCount < requestedHashes.length;
+    var keys = new KeyHashes(Arrays.copyOf(requestedHashes, keyCount));
+    var reads = new ReadFootprint(lock.snapshotPosition(), keys, List.of());
+    // Read before the wait, in which a yield can lose the first keys.
+    LockEpoch epoch = session.getLockEpoch(lock.transactionId());
+    // The callback must not capture `lock`, which would retain the omitted keys.
+    acquireKeys(
+        session,
+        requestId,
+        state,
+        isExplicit ? allHashes : omitBeyondCapacity(state, allHashes),
+        speculativeCount,
+        lock.kind(),
+        () -> {
+          var grant = new Outcome.Locked(checker.findLastWrite(reads), epoch);
+          Outcome outcome = isPartial ? new Outcome.PartiallyLocked(keyCount, grant) : grant;
+          groupCommit.runAfterCommit(grant.position(), _ -> session.sendReply(requestId, outcome));
+        });
+  }
+
+  /** Like {@link LockTable#acquire}, and starts again after a revocation. */
+  private void acquireKeys(
+      OriginSession session,
+      long requestId,
+      TransactionState state,
+      long[] keyHashes,
+      int speculativeCount,
+      LockKind kind,
+      Runnable onGranted) {
+    Runnable onRevoked =
+        () -> acquireKeys(session, requestId, state, keyHashes, speculativeCount, kind, onGranted);
+    lockTable.acquire(
+        state.lockOwner,
+        keyHashes,
+        speculativeCount,
+        kind,
+        result -> handleResult(session, requestId, state, result, onGranted, onRevoked));
+  }
+
+  /** Continues or answers a request whose wait has ended. */
+  void handleResult(
+      OriginSession session,
+      long requestId,
+      TransactionState state,
+      LockTable.Result result,
+      Runnable onGranted,
+      Runnable onRevoked) {
+    switch (state.isReleased ? LockTable.Result.CANCELED : result) {
+      case GRANTED -> onGranted.run();
+      case REVOKED -> onRevoked.run();
+      case CANCELED -> session.sendReply(requestId, new Outcome.LockNotAvailable());
+      case DEADLOCK -> {
+        statistics.deadlockCount.increment();
+        session.sendReply(requestId, new Outcome.Deadlock());
+      }
+    }
+  }
+
+  /** Returns the keys that a commit locks for {@code keyHashes}. It is decided again afterward. */
+  long[] limitKeys(TransactionState state, long[] keyHashes) {
+    return truncateAfterWait(state, omitBeyondCapacity(state, keyHashes), LOCK_ALLOWANCE_COUNT);
+  }
+
+  /**
+   * Keeps {@code keptCount} keys from the first contended one on, if a waiting request would
+   * otherwise retain more than {@link #LOCK_ALLOWANCE_COUNT}, and add them to the table at its
+   * grant.
+   */
+  private long[] truncateAfterWait(TransactionState state, long[] keyHashes, int keptCount) {
+    for (int i = 0; i < keyHashes.length - LOCK_ALLOWANCE_COUNT; i++) {
+      if (lockTable.isLockedByOther(keyHashes[i], state.lockOwner)) {
+        return Arrays.copyOf(keyHashes, i + keptCount);
+      }
+    }
+    return keyHashes;
+  }
+
+  /** Omits the unlocked keys beyond {@link #countImplicitCapacity}. */
+  private long[] omitBeyondCapacity(TransactionState state, long[] keyHashes) {
+    int capacity = Math.max(1, countImplicitCapacity(state));
+    return keyHashes.length <= capacity
+        ? keyHashes
+        : IntStream.range(0, keyHashes.length)
+            .filter(i -> i < capacity || lockTable.isLockedByOther(keyHashes[i], state.lockOwner))
+            .mapToLong(i -> keyHashes[i])
+            .toArray();
+  }
+
+  /** The locks that are not explicit share half of {@code maxLockCount}, apart from the others. */
+  int countImplicitCapacity(TransactionState state) {
+    return Math.max(
+        LOCK_ALLOWANCE_COUNT - state.lockOwner.getHeldCount(),
+        maxLockCount / 2 - (lockTable.getLockCount() - lockTable.getExplicitLockCount()));
+  }
+
+  private int countNewKeys(TransactionState state, long[] keyHashes) {
     int newKeyCount = 0;
     for (long keyHash : keyHashes) {
       newKeyCount += lockTable.isHeldBy(keyHash, state.lockOwner) ? 0 : 1;
     }
-    boolean exceedsOptionalLimit =
-        lock.isOptional()
-            && newKeyCount > Operation.Lock.OPTIONAL_KEY_ALLOWANCE_COUNT
-            && !hasCapacityForOptionalLocks(state, newKeyCount);
-    if (exceedsOptionalLimit || (newKeyCount > 0 && exceedsLockLimit(state, newKeyCount))) {
-      state.hasOmittedLocks |= lock.isOptional();
-      session.sendReply(requestId, new Outcome.TooManyLocks(maxLockCount));
-      return;
-    }
-    long[] postponedHashes = lock.postponedLocks().values();
-    if (postponedHashes.length > Operation.Lock.OPTIONAL_KEY_ALLOWANCE_COUNT
-        && !hasCapacityForOptionalLocks(state, postponedHashes.length + keyHashes.length)) {
-      state.hasOmittedLocks = true;
-      postponedHashes = Arrays.copyOf(postponedHashes, Operation.Lock.OPTIONAL_KEY_ALLOWANCE_COUNT);
-    }
-    long[] keptHashes =
-        hasCapacityForOptionalLocks(state, keyHashes.length)
-            ? keyHashes
-            : truncateAfterFirstContendedKey(keyHashes, state);
-    boolean isPartial = keptHashes.length < keyHashes.length;
-    var reads = new ReadFootprint(lock.snapshotPosition(), new KeyHashes(keptHashes), List.of());
-    state.hasExplicitLocks = true;
-    state.lockOwner.setPreferredVictim(state.hasOmittedLocks && !lock.hasSentResults());
-    state.lockOwner.setKeepLocksAtDeadlock(lock.shouldKeepLocksAtDeadlock());
-    // Read before the wait, in which a yield can lose the first keys.
-    LockEpoch epoch = session.getLockEpoch(lock.transactionId());
-    // The callback must not capture `lock` or `keyHashes`, which would retain the omitted keys.
-    lockTable.acquire(
-        state.lockOwner,
-        postponedHashes.length == 0
-            ? keptHashes
-            : LongStream.concat(LongStream.of(postponedHashes), LongStream.of(keptHashes))
-                .toArray(),
-        postponedHashes.length + (lock.isOptional() ? keptHashes.length : 0),
-        result -> {
-          if (result != LockTable.Result.GRANTED) {
-            replyLockFailure(session, requestId, state, result);
-          } else if (isPartial) {
-            replyWithLastWrite(
-                session,
-                requestId,
-                reads,
-                position ->
-                    new Outcome.PartiallyLocked(
-                        keptHashes.length, new Outcome.Locked(position, epoch)));
-          } else {
-            replyWithLastWrite(
-                session, requestId, reads, position -> new Outcome.Locked(position, epoch));
-          }
-        });
+    return newKeyCount;
   }
 
-  /** The result adds no lock to the table after its wait has begun. */
-  private long[] truncateAfterFirstContendedKey(long[] keyHashes, TransactionState state) {
-    for (int i = 0; i < keyHashes.length; i++) {
-      if (lockTable.isLockedByOther(keyHashes[i], state.lockOwner)) {
-        return Arrays.copyOf(keyHashes, i + 1);
-      }
-    }
-    return keyHashes;
+  static long[] concat(long[] first, long[] second) {
+    return first.length == 0
+        ? second
+        : LongStream.concat(LongStream.of(first), LongStream.of(second)).toArray();
   }
 
   void lockAvailableKeys(OriginSession session, long requestId, Operation.LockAvailable lock) {
@@ -149,7 +198,6 @@ final class LockService {
       session.sendReply(requestId, new Outcome.TooManyLocks(maxLockCount));
       return;
     }
-    state.hasExplicitLocks = true;
     long[] candidates = lock.candidates().values();
     List<Integer> indexes = new ArrayList<>();
     List<Integer> changedIndexes = new ArrayList<>();
@@ -158,7 +206,7 @@ final class LockService {
         continue;
       }
       if (!checker.hasWriteAfter(candidates[i], lock.snapshotPosition())) {
-        lockTable.tryAcquire(state.lockOwner, candidates[i]);
+        lockTable.tryAcquire(state.lockOwner, candidates[i], LockKind.EXPLICIT);
         indexes.add(i);
       } else {
         changedIndexes.add(i);
@@ -172,10 +220,55 @@ final class LockService {
             session.getLockEpoch(lock.transactionId())));
   }
 
-  void protectReads(OriginSession session, long requestId, Operation.ProtectReads protect) {
-    protections.protectReads(
-        session.getOrCreateTransaction(protect.transactionId()).lockOwner, protect.reads());
-    replyWithLastWrite(session, requestId, protect.reads(), Outcome.Success::new);
+  void lockAccesses(OriginSession session, long requestId, Operation.LockAccesses lock) {
+    TransactionState state = session.getOrCreateTransaction(lock.transactionId());
+    ReadFootprint reads = lock.reads();
+    if (lock.writes().isEmpty() && readLocks.tryExtend(state.lockOwner, reads)) {
+      replyWithLogEnd(session, requestId);
+      return;
+    }
+    KeyHashes rows = KeyHashes.ofKeys(lock.writes().stream().map(KeyRange::start).toList());
+    ReadLocks.Entry declaration =
+        readLocks.declareAccesses(
+            state.lockOwner,
+            new KeySet().add(reads.points(), reads.ranges()),
+            new KeySet().add(rows, lock.writes()));
+    awaitDeclaration(session, requestId, state, declaration, rows);
+  }
+
+  /** The rows precede the grant, because the commits of their holders would wait for it. */
+  private void awaitDeclaration(
+      OriginSession session,
+      long requestId,
+      TransactionState state,
+      ReadLocks.Entry declaration,
+      KeyHashes rows) {
+    long[] blockingHashes = readLocks.findBlockingLock(declaration);
+    Runnable repetition = () -> awaitDeclaration(session, requestId, state, declaration, rows);
+    Runnable grant =
+        () -> {
+          readLocks.grant(declaration);
+          replyWithLogEnd(session, requestId);
+        };
+    boolean isBlocked = blockingHashes.length > 0;
+    lockTable.acquire(
+        state.lockOwner,
+        isBlocked ? blockingHashes : limitKeys(state, rows.values()),
+        0,
+        LockKind.SPECULATIVE,
+        result -> {
+          if (result == LockTable.Result.CANCELED || result == LockTable.Result.DEADLOCK) {
+            readLocks.withdraw(declaration);
+          }
+          handleResult(
+              session, requestId, state, result, isBlocked ? repetition : grant, repetition);
+        });
+  }
+
+  private void replyWithLogEnd(OriginSession session, long requestId) {
+    long position = groupCommit.getAppendedPosition();
+    groupCommit.runAfterCommit(
+        position, _ -> session.sendReply(requestId, new Outcome.Success(position)));
   }
 
   void unlockKeys(OriginSession session, Operation.Unlock unlock) {
@@ -251,50 +344,14 @@ final class LockService {
     TransactionState state = session.getTransactions().remove(transactionId);
     if (state != null) {
       checker.removeWatch(state.watchSlot);
-      protections.releaseReads(state.lockOwner);
-      lockTable.releaseAll(state.lockOwner);
+      state.isReleased = true;
+      readLocks.releaseAll(state.lockOwner);
     }
-  }
-
-  void replyLockFailure(
-      OriginSession session, long requestId, TransactionState state, LockTable.Result result) {
-    if (result == LockTable.Result.DEADLOCK) {
-      statistics.deadlockCount.increment();
-      protections.releaseReads(state.lockOwner);
-      session.sendReply(requestId, new Outcome.Deadlock());
-    } else {
-      session.sendReply(requestId, new Outcome.LockNotAvailable());
-    }
-  }
-
-  /**
-   * Returns whether a request may take or queue for locks that it can omit or request later. They
-   * use at most half of the capacity that the other locks leave, so that half of {@code
-   * maxLockCount} always remains for the requests that would otherwise fail.
-   */
-  boolean hasCapacityForOptionalLocks(TransactionState state, int requestedCount) {
-    int ownCount = state.lockOwner.getHeldCount() + requestedCount;
-    int requiredCount = lockTable.getLockCount() - lockTable.getOptionalLockCount();
-    long optionalCount =
-        lockTable.getPendingKeyCount() + lockTable.getOptionalLockCount() + requestedCount;
-    return ownCount <= Operation.Lock.OPTIONAL_KEY_ALLOWANCE_COUNT
-        || optionalCount <= (maxLockCount - requiredCount) / 2
-        || (ownCount <= LOCK_ALLOWANCE_COUNT
-            && optionalCount <= maxLockCount / OPTIONAL_RESERVE_DIVISOR);
   }
 
   private boolean exceedsLockLimit(TransactionState state, int requestedCount) {
-    return state.lockOwner.getHeldCount() + requestedCount > LOCK_ALLOWANCE_COUNT
-        && lockTable.getLockCount() + requestedCount > maxLockCount;
-  }
-
-  private void replyWithLastWrite(
-      OriginSession session,
-      long requestId,
-      ReadFootprint reads,
-      LongFunction<Outcome> createOutcome) {
-    long position = checker.findLastWrite(reads);
-    groupCommit.runAfterCommit(
-        position, _ -> session.sendReply(requestId, createOutcome.apply(position)));
+    return requestedCount > 0
+        && state.lockOwner.getHeldCount() + requestedCount > LOCK_ALLOWANCE_COUNT
+        && lockTable.getExplicitLockCount() + requestedCount > maxLockCount;
   }
 }

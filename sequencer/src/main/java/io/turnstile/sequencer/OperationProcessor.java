@@ -52,7 +52,7 @@ final class OperationProcessor {
       case Operation.AwaitStagedKeys batch -> commits.awaitStagedKeys(session, requestId, batch);
       case Operation.Lock lock -> locks.lockKeys(session, requestId, lock);
       case Operation.LockAvailable lock -> locks.lockAvailableKeys(session, requestId, lock);
-      case Operation.ProtectReads protect -> locks.protectReads(session, requestId, protect);
+      case Operation.LockAccesses lock -> locks.lockAccesses(session, requestId, lock);
       case Operation.CancelWait cancel -> locks.cancelWait(session, cancel.transactionId());
       case Operation.Unlock unlock -> locks.unlockKeys(session, unlock);
       case Operation.YieldLocks idle -> locks.yieldLocks(session, idle.transactionId());

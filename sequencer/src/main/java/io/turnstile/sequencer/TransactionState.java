@@ -12,20 +12,8 @@ final class TransactionState {
   /** The commit that is waiting for a lock. */
   @Nullable Submission queuedSubmission;
 
-  /** Whether the origin asked for a lock. Otherwise a deadlock is resolved without an error. */
-  boolean hasExplicitLocks;
-
-  /** Whether optional keys were omitted, so that it may lock them out of order later. */
-  boolean hasOmittedLocks;
-
-  /**
-   * How often a deadlock has taken its locks without an error. After that, a commit that must wait
-   * locks all its keys, in key order.
-   */
-  int restartCount;
-
-  /** How often a protected range has overlapped the bounding ranges of its staged writes. */
-  int boundingRangeWaitCount;
+  /** Whether it has ended. A callback that the lock table had queued must then take no lock. */
+  boolean isReleased;
 
   TransactionState(int nodeId, long transactionId) {
     lockOwner = new LockTable.Owner(nodeId, transactionId);

@@ -114,7 +114,6 @@ final class EncodedWritesTest {
                 false,
                 List.of(),
                 KeyHashes.NONE,
-                true,
                 Optional.of(new LockEpoch(3, 2, 1)),
                 StagedWrites.NONE,
                 RowChanges.NONE)));

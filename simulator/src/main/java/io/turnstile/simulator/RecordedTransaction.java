@@ -42,10 +42,10 @@ final class RecordedTransaction {
 
   /**
    * Returns the locks on which a client could have relied. It has no result before the snapshot is
-   * strict, and a starving transaction may lock relations instead of keys.
+   * strict, and a retry may lock relations instead of keys.
    */
   List<Grant> getVisibleGrants() {
-    return transaction.isSnapshotStrict() && !transaction.isStarving()
+    return transaction.isSnapshotStrict() && !transaction.isRetry()
         ? List.copyOf(grants)
         : List.of();
   }

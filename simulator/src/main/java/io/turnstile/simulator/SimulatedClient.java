@@ -211,12 +211,12 @@ final class SimulatedClient {
         timeouts.limitBegin(begin),
         transaction -> {
           var recorded = new RecordedTransaction(timeouts.createProxy(transaction));
-          CompletableFuture<Void> relationLocks = recorded.getDelegate().lockRelations(Set.of());
-          if (!relationLocks.isDone()) {
-            simulation.countEvent("lockEscalations");
+          CompletableFuture<Void> retryLocks = recorded.getDelegate().lockLostAccesses();
+          if (!retryLocks.isDone()) {
+            simulation.countEvent("retryLocks");
           }
           loop.onCompletion(
-              relationLocks.thenComposeAsync(_ -> program.body().run(recorded), loop),
+              retryLocks.thenComposeAsync(_ -> program.body().run(recorded), loop),
               _ -> {
                 if (simulation.drawChance(sale.timeoutProbability)) {
                   runUnderSavepoint(transaction, recorded, program);

@@ -197,8 +197,8 @@ final class WritePrograms {
         statement,
         start -> {
           CompletableFuture<Boolean> lock =
-              delegate.shouldLockReads()
-                  ? delegate.lockContendedReads(start)
+              delegate.hasHotRows()
+                  ? delegate.lockHotRows(start)
                   : CompletableFuture.completedFuture(true);
           if (!lock.isDone()) {
             simulation.countEvent("contendedReadLocks");

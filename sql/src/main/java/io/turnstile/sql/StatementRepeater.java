@@ -31,13 +31,14 @@ public final class StatementRepeater {
       boolean isReadOnly,
       boolean canDiscardReads,
       Supplier<T> statement) {
+    if (!isReadOnly || context.isInWritableBlock() || context.canLaterStatementWrite()) {
+      lockLostAccesses(transaction, context);
+    }
     // The commit of a statement whose results are still unvalidated queues for its locks by itself.
-    boolean mayWrite =
-        !isReadOnly || (transaction.isStarving() && context.canLaterStatementWrite());
     boolean shouldLock =
-        (context.isInWritableBlock() || (mayWrite && transaction.isSnapshotStrict()))
+        (context.isInWritableBlock() || (!isReadOnly && transaction.isSnapshotStrict()))
             && context.canComputeRows()
-            && transaction.shouldLockReads();
+            && transaction.hasHotRows();
     T result =
         repeatUntilCurrent(
             transaction,
@@ -63,6 +64,11 @@ public final class StatementRepeater {
       throw e;
     }
     return result;
+  }
+
+  /** See {@link Transaction#lockLostAccesses}. */
+  public static void lockLostAccesses(Transaction transaction, ExecutionContext context) {
+    context.await(transaction.lockLostAccesses().thenApply(_ -> true));
   }
 
   /** Unlike a constraint violation, such a {@code failure} is no result of the statement. */
@@ -98,7 +104,8 @@ public final class StatementRepeater {
       } catch (StaleSnapshotException _) {
         // The locks are kept, so each repetition can fail only on a row that was not yet locked.
       } catch (RetiredCounterException conflict) {
-        if (wasErrorRepeated || !prepareRepetition(transaction, context, start)) {
+        if (wasErrorRepeated
+            || !context.await(transaction.hasChangedReads(start, Catalog.RELATION_ID))) {
           // This fails too, and so counts as a loss for the contention policy.
           context.await(transaction.moveToCurrentSnapshot().thenApply(_ -> true));
           throw conflict;
@@ -126,18 +133,6 @@ public final class StatementRepeater {
     }
   }
 
-  /**
-   * Returns whether a restart from {@code start} will see the sequence's new counter. After
-   * repeated losses it also makes further changes of the sequence wait.
-   */
-  private static boolean prepareRepetition(
-      Transaction transaction, ExecutionContext context, Transaction.Savepoint start) {
-    return (transaction.isSnapshotStrict()
-            && transaction.shouldLockReads()
-            && !context.await(transaction.lockContendedReads(start)))
-        || context.await(transaction.hasChangedReads(start, Catalog.RELATION_ID));
-  }
-
   private static <T extends StatementResult> T finishRun(
       Transaction transaction,
       ExecutionContext context,
@@ -148,7 +143,7 @@ public final class StatementRepeater {
       if (shouldLock) {
         result.materialize();
       }
-      if ((shouldLock && !context.await(transaction.lockContendedReads(start)))
+      if ((shouldLock && !context.await(transaction.lockHotRows(start)))
           || !context.await(transaction.awaitPrefetchedReadIndex())) {
         throw new StaleSnapshotException();
       }

@@ -42,8 +42,10 @@ public final class TestTransactionManager implements TransactionManager, AutoClo
   /** The failures of the next attempts to stage writes. */
   public final Queue<Reason> stagingFailures = new ConcurrentLinkedQueue<>();
 
-  /** The results of the next calls of {@code lockRelations}; an empty element lets one proceed. */
-  public final Queue<Optional<Reason>> relationLockFailures = new ConcurrentLinkedQueue<>();
+  /**
+   * The results of the next calls of {@code lockLostAccesses}; an empty element lets one proceed.
+   */
+  public final Queue<Optional<Reason>> retryLockFailures = new ConcurrentLinkedQueue<>();
 
   /** Makes each commit with writes wait, as if another transaction had protected its keys. */
   volatile boolean areAllReadsProtected;
@@ -67,13 +69,13 @@ public final class TestTransactionManager implements TransactionManager, AutoClo
   public volatile CompletableFuture<Void> releaseConfirmation =
       CompletableFuture.completedFuture(null);
 
-  /** Makes transactions ask to protect their reads, which {@link #readProtectionCount} counts. */
-  public volatile boolean isClientStarving;
+  /** Makes each statement in a block ask to lock its hot rows. */
+  public volatile boolean hasHotRows;
 
   volatile Duration connectedDuration = Duration.ofDays(1);
   public volatile Optional<String> notServingReason = Optional.empty();
   public final Queue<Freshness> requestedFreshness = new ConcurrentLinkedQueue<>();
-  public final AtomicInteger readProtectionCount = new AtomicInteger();
+  public final AtomicInteger retryLockCallCount = new AtomicInteger();
   public final AtomicInteger lockOrderCallCount = new AtomicInteger();
   public final AtomicInteger idlePeriodCount = new AtomicInteger();
   public final AtomicInteger lastCallRequestCount = new AtomicInteger();
@@ -276,13 +278,13 @@ public final class TestTransactionManager implements TransactionManager, AutoClo
         case "getLastCall" -> lastRestart.isDone() ? call.get() : lastRestart;
         case "confirmRelease" ->
             CompletableFuture.allOf((CompletableFuture<?>) call.get(), releaseConfirmation);
-        case "shouldLockReads", "isStarving" -> isClientStarving || (Boolean) call.get();
+        case "hasHotRows" -> hasHotRows || (Boolean) call.get();
         case "stageWritesIfNeeded" -> {
           Reason failure = stagingFailures.poll();
           yield failure == null ? call.get() : createFailure(failure);
         }
-        case "lockRelations" ->
-            failOrCall(relationLockFailures, () -> (CompletableFuture<?>) call.get());
+        case "lockLostAccesses" ->
+            failOrCall(retryLockFailures, () -> (CompletableFuture<?>) call.get());
         case "commit" -> failOrCall(commitFailures, this::commit);
         case "retry" -> transaction.retry().thenApply(TestTransactionManager.this::createProxy);
         case "close" -> target.equals(transaction) ? close() : call.get();
@@ -296,7 +298,7 @@ public final class TestTransactionManager implements TransactionManager, AutoClo
         case "scan" -> trackedScanCount.addAndGet(target instanceof PinnedView ? 0 : 1);
         case "lockAvailable" -> lockListener.run();
         case "recordLockOrder" -> lockOrderCallCount.incrementAndGet();
-        case "lockContendedReads" -> readProtectionCount.incrementAndGet();
+        case "lockLostAccesses" -> retryLockCallCount.incrementAndGet();
         case "setIdle" -> idlePeriodCount.incrementAndGet();
         case "getLastCall" -> lastCallRequestCount.incrementAndGet();
         case "setLockTimeout" -> lockTimeout = (Optional<?>) arguments[0];

@@ -23,18 +23,12 @@ public interface TransactionLocks {
   CompletableFuture<Boolean> lock(List<byte[]> keys, boolean shouldWait);
 
   /**
-   * Like {@link #lock}, for rows that a statement of a transaction block is about to change. While
-   * the commit may still precede any output, the locks are postponed until the snapshot becomes
-   * strict or another lock is awaited. A bulk change is not locked.
+   * Like {@link #lock}, for rows that a statement before the last is about to change. While the
+   * commit may still precede any output, the locks are postponed until the snapshot becomes strict
+   * or another lock is awaited. A bulk change is not locked, and a full lock table omits keys
+   * without an error.
    */
   CompletableFuture<Boolean> lockForWrite(List<byte[]> keys);
-
-  /**
-   * Like {@link #lockForWrite}, outside a block. All but the first few locks are omitted, without
-   * an error, if they would use the capacity that the sequencer leaves to blocks and to {@link
-   * #lock}.
-   */
-  CompletableFuture<Boolean> lockForImplicitWrite(List<byte[]> keys);
 
   /**
    * Replaces {@link #lockForWrite} in a statement that only the commit follows. It takes no lock,
@@ -49,40 +43,37 @@ public interface TransactionLocks {
   CompletableFuture<Transaction.Selection> lockAvailable(List<byte[]> candidateKeys, int count);
 
   /**
-   * Makes all writers wait, in {@code relationIds} and in the relations where the client's large
-   * transactions keep losing. Then moves to a snapshot with their last writes, or fails with {@code
-   * CONFLICT}.
+   * Makes all writers in {@code relationIds} wait. Then moves to a snapshot with their last writes,
+   * or fails with {@code CONFLICT}.
    */
   CompletableFuture<Void> lockRelations(Set<Long> relationIds);
 
   /** Returns whether the transaction has written, or has requested any lock. */
   boolean hasWritesOrLocks();
 
-  /** Returns whether the statement should finish its reads and call {@link #lockContendedReads}. */
-  boolean shouldLockReads();
+  /**
+   * Follows {@link Transaction#startStatement}, if the transaction may write. If the client's last
+   * attempts ran that statement and lost, locks what they accessed, and moves to a newer snapshot.
+   */
+  CompletableFuture<Void> lockLostAccesses();
 
-  /** Returns whether its client has lost so often that {@link #lockContendedReads} locks all. */
-  boolean isStarving();
+  /** Returns whether {@link #lockLostAccesses} has found lost attempts. */
+  boolean isRetry();
+
+  /** Returns whether the statement should finish its reads and call {@link #lockHotRows}. */
+  boolean hasHotRows();
 
   /**
-   * Locks those reads since {@code statementStart} that {@link ContentionPolicy} expects to
+   * Locks those rows read since {@code statementStart} that {@link ContentionPolicy} expects to
    * conflict. The result is that of {@link #lock}.
    */
-  CompletableFuture<Boolean> lockContendedReads(Transaction.Savepoint statementStart);
+  CompletableFuture<Boolean> lockHotRows(Transaction.Savepoint statementStart);
 
   /**
    * Releases the locks that {@link Transaction#rollbackTo} would, once {@link
    * Transaction#getLastCall} has completed. It becomes the last call.
    */
   void unlockKeysAfter(Transaction.Savepoint savepoint);
-
-  /**
-   * Declares that the client can continue from this point after an error. The first lock request
-   * that fails with {@code DEADLOCK} then keeps the locks on keys, until {@link #unlockKeysAfter},
-   * {@link Transaction#rollbackTo} or {@link Transaction#close}. It has no effect beside the locks
-   * of {@link #lockRelations} or {@link #lockContendedReads}.
-   */
-  default void keepLocksAtDeadlock() {}
 
   /**
    * Makes later requests fail with {@code LOCK_NOT_AVAILABLE} if they still wait for a lock after

@@ -106,9 +106,14 @@ final class HotRowTest {
     CompletableFuture<Void> olderRead =
         cluster.runStatement(older, SELECT_ID, () -> older.get(OTHER_KEY));
 
-    assertThat(read(younger, SELECT_ID, HOT_KEY)).isEqualTo(1);
+    CompletableFuture<Void> youngerRead =
+        cluster.runStatement(younger, SELECT_ID, () -> younger.get(HOT_KEY));
+
     simulation.await(olderRead);
-    assertThat(cluster.nodes.get(0).sequencer.getStatistics().getDeadlockCount()).isOne();
+    simulation.await(older.commit());
+    simulation.await(youngerRead);
+    assertThat(decodeValue(younger.get(HOT_KEY))).isEqualTo(1);
+    assertThat(cluster.nodes.get(0).sequencer.getStatistics().getDeadlockCount()).isZero();
   }
 
   private void loseRow(byte[] key) {

@@ -104,14 +104,13 @@ final class InterruptionTest {
               ? randomCluster.createStarvingClient(_ -> {})
               : ClientHistory.create(_ -> true);
       Transaction transaction = randomCluster.beginStrict(nodeIndex, history);
-      Transaction.Savepoint start = transaction.createSavepoint();
       transaction.get(KEY);
       var _ =
           switch (random.nextInt(4)) {
             case 0 -> transaction.lock(List.of(KEY), true);
             case 1 -> transaction.lockAvailable(List.of(KEY), 1);
             case 2 -> transaction.lockRelations(Set.of(1L));
-            default -> transaction.lockContendedReads(start);
+            default -> transaction.lockLostAccesses();
           };
       randomCluster.runAfterRandomDelay(5000, transaction::cancelLockWait);
       randomCluster.runAfterRandomDelay(5000, transaction::close);

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogPosition;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
@@ -72,7 +71,8 @@ final class LockingTest {
 
   @Test
   void commitCanIgnoreAProtectedReadButNotALock() {
-    Transaction reader = cluster.beginStrict(1, cluster.createStarvingClient(_ -> {}));
+    Transaction reader =
+        cluster.beginStrict(1, cluster.createStarvingClient(loser -> loser.get(FIRST_KEY)));
     simulation.await(cluster.runStatement(reader, 1, () -> reader.get(FIRST_KEY)));
     Transaction blockedWriter = cluster.beginStrict(2);
     blockedWriter.setLockTimeout(Optional.of(Duration.ofSeconds(1)));
@@ -133,8 +133,10 @@ final class LockingTest {
     Transaction younger = beginAndLock(1, SECOND_KEY);
     CompletableFuture<Boolean> youngerWait = younger.lock(List.of(FIRST_KEY), true);
     simulation.runFor(Duration.ofMillis(10));
-    assertThat(simulation.await(older.lock(List.of(SECOND_KEY), true))).isTrue();
+    CompletableFuture<Boolean> olderWait = older.lock(List.of(SECOND_KEY), true);
     cluster.assertFails(youngerWait, Reason.DEADLOCK);
+    younger.close();
+    assertThat(simulation.await(olderWait)).isTrue();
   }
 
   @Test
@@ -320,7 +322,8 @@ final class LockingTest {
   void protectedScanSurvivesConcurrentInserts() {
     startWriters(
         writer -> writer.put(createKey(1, writer.getLogKey().hybridMicros()), encodeValue(1)));
-    Transaction slow = cluster.beginStrict(1, cluster.createStarvingClient(_ -> {}));
+    Transaction slow =
+        cluster.beginStrict(1, cluster.createStarvingClient(loser -> TestKeys.countRows(loser, 1)));
     simulation.await(cluster.runStatement(slow, 1, () -> TestKeys.countRows(slow, 1)));
     simulation.runFor(Duration.ofSeconds(2));
     slow.put(createKey(2, 1), encodeValue(1));
@@ -583,19 +586,9 @@ final class LockingTest {
     simulation.await(block.lock(List.of(FIRST_KEY), true));
   }
 
-  @ParameterizedTest(name = "areLocksPending={0}")
-  @ValueSource(booleans = {false, true})
-  void commitOmitsPostponedLocksBeyondTheSequencersLimit(boolean areLocksPending) {
-    Transaction holder = beginAndLock(0, FIRST_KEY);
-    // The sequencer keeps pending keys only up to half of its limit.
-    int otherCount = TestCluster.MAX_LOCK_COUNT / (areLocksPending ? 2 : 1) - 1000;
-    List<byte[]> otherKeys = new ArrayList<>(createKeys(2, otherCount));
-    if (areLocksPending) {
-      otherKeys.add(FIRST_KEY);
-    }
-    CompletableFuture<Boolean> otherLocks = cluster.beginStrict(2).lock(otherKeys, true);
-    simulation.runFor(Duration.ofSeconds(1));
-    assertThat(otherLocks.isDone()).isEqualTo(!areLocksPending);
+  @Test
+  void commitOmitsPostponedLocksBeyondTheSequencersLimit() {
+    exhaustImplicitLocks();
     Transaction batch = beginBatch(1);
     updateKeys(batch, createKeys(3, 1000));
     updateKeys(batch, createKeys(4, 1000));
@@ -609,7 +602,6 @@ final class LockingTest {
     simulation.await(gate.lock(List.of(createKey(4, 999)), false));
     gate.close();
     simulation.await(commit);
-    holder.close();
   }
 
   @Test
@@ -654,15 +646,15 @@ final class LockingTest {
 
   @Test
   void explicitLockOmitsPostponedLocksBeyondTheSequencersLimit() {
-    simulation.await(cluster.beginStrict(0).lock(createKeys(2, TestCluster.MAX_LOCK_COUNT), true));
+    exhaustImplicitLocks();
     Transaction batch = beginBatch(1);
     updateKeys(batch, createKeys(3, 1000));
     updateKeys(batch, createKeys(4, 1000));
 
     assertThat(simulation.await(batch.lock(List.of(FIRST_KEY), true))).isTrue();
 
-    cluster.assertFails(
-        cluster.beginStrict(2).lock(List.of(FIRST_KEY), false), Reason.LOCK_NOT_AVAILABLE);
+    assertThat(isLocked(FIRST_KEY)).isTrue();
+    assertThat(isLocked(createKey(4, 999))).isFalse();
     simulation.await(batch.commit());
   }
 
@@ -680,7 +672,6 @@ final class LockingTest {
     }
     simulation.runFor(Duration.ofSeconds(1));
 
-    // Each of up to 60 batches can exceed the half by OPTIONAL_KEY_ALLOWANCE_COUNT.
     simulation.await(
         cluster.beginStrict(2).lock(createKeys(2, TestCluster.MAX_LOCK_COUNT / 2 - 2000), true));
 
@@ -689,18 +680,18 @@ final class LockingTest {
   }
 
   @Test
-  void batchWhosePostponedLocksWereOmittedIsTheDeadlockVictim() {
-    simulation.await(cluster.beginStrict(0).lock(createKeys(2, TestCluster.MAX_LOCK_COUNT), true));
-    Transaction batch = beginBatch(1);
-    updateKeys(batch, createKeys(3, 1000));
-    updateKeys(batch, createKeys(4, 1000));
-    simulation.await(batch.lock(List.of(FIRST_KEY), true));
-    Transaction block = beginAndLock(1, createKey(4, 1));
-    CompletableFuture<Boolean> wait = block.lock(List.of(FIRST_KEY), true);
+  void explicitLockOnARowWhoseWriteLockWasOmittedIsRequested() {
+    exhaustImplicitLocks();
+    Transaction block = cluster.beginStrict(1);
+    updateKeys(block, createKeys(3, 1000));
+    updateKeys(block, createKeys(4, 1000));
+    byte[] omittedKey = createKey(4, 999);
+    assertThat(isLocked(omittedKey)).isFalse();
+    simulation.runFor(Duration.ofSeconds(1));
 
-    cluster.assertFails(batch.commit(), Reason.DEADLOCK);
+    simulation.await(block.lock(List.of(omittedKey), true));
 
-    assertThat(simulation.await(wait)).isTrue();
+    assertThat(isLocked(omittedKey)).isTrue();
   }
 
   @Test
@@ -769,12 +760,11 @@ final class LockingTest {
     for (int relationId = 10; relationId < 70; relationId += 10) {
       Transaction batch = arePostponed ? beginBatch(1) : cluster.beginStrict(1);
       for (int i = 0; i < 10; i++) {
-        assertThat(simulation.await(batch.lockForImplicitWrite(createKeys(relationId + i, 1000))))
-            .isTrue();
+        assertThat(simulation.await(batch.lockForWrite(createKeys(relationId + i, 1000)))).isTrue();
       }
       simulation.await(batch.moveToCurrentSnapshot());
       List<byte[]> singleKey = List.of(createKey(1, relationId));
-      simulation.await(batch.lockForImplicitWrite(singleKey));
+      simulation.await(batch.lockForWrite(singleKey));
       cluster.assertFails(cluster.beginStrict(2).lock(singleKey, false), Reason.LOCK_NOT_AVAILABLE);
     }
 
@@ -788,7 +778,7 @@ final class LockingTest {
     simulation.await(cluster.beginStrict(0).lock(createKeys(2, TestCluster.MAX_LOCK_COUNT), true));
     Transaction batch = arePostponed ? beginBatch(1) : cluster.beginStrict(1);
     List<byte[]> keys = createKeys(3, 1000);
-    simulation.await(batch.lockForImplicitWrite(keys));
+    simulation.await(batch.lockForWrite(keys));
 
     simulation.await(batch.lock(List.of(FIRST_KEY), true));
 
@@ -801,7 +791,6 @@ final class LockingTest {
     byte[] laterKey = createKey(1, 3);
     Transaction older = beginAndLock(0, FIRST_KEY);
     Transaction victim = beginAndLock(1, SECOND_KEY);
-    victim.keepLocksAtDeadlock();
     Transaction.Savepoint savepoint = victim.createSavepoint();
     CompletableFuture<Boolean> wait = older.lock(List.of(SECOND_KEY), true);
 
@@ -818,15 +807,18 @@ final class LockingTest {
   }
 
   @Test
-  void retryFromASavepointDoesNotDeadlockWithoutEnd() {
-    // The victim cannot tell whether the other owner's lock would block it in PostgreSQL.
-    Transaction older = beginAndLock(0, FIRST_KEY);
-    Transaction victim = beginAndLock(1, SECOND_KEY);
+  void cycleWithATableLockEndsWithoutAnError() {
+    Transaction writer = beginAndLock(0, FIRST_KEY);
+    Transaction migration = cluster.beginStrict(1);
+    simulation.await(migration.lockRelations(Set.of(2L)));
+    writer.put(createKey(2, 1), encodeValue(1));
+    CompletableFuture<LogPosition> commit = writer.commit();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(commit).isNotDone();
 
-    assertThat(deadlockTwiceInASavepoint(older, victim)).isCompleted();
-    older.close();
+    simulation.await(migration.lock(List.of(FIRST_KEY), true));
 
-    assertThat(simulation.await(victim.lock(List.of(FIRST_KEY), true))).isTrue();
+    simulation.await(commit);
   }
 
   @Test
@@ -834,7 +826,7 @@ final class LockingTest {
     CompletableFuture<Boolean> wait =
         deadlockTwiceInASavepoint(beginAndLock(0, FIRST_KEY), beginAndLock(1, SECOND_KEY));
 
-    KnownIssue.expectFailure(() -> assertThat(wait).isNotDone());
+    assertThat(wait).isNotDone();
   }
 
   /** Returns the request of {@code older} for the lock of {@code victim}. */
@@ -842,7 +834,6 @@ final class LockingTest {
       Transaction older, Transaction victim) {
     CompletableFuture<Boolean> wait = older.lock(List.of(SECOND_KEY), true);
     for (int i = 0; i < 2; i++) {
-      victim.keepLocksAtDeadlock();
       Transaction.Savepoint savepoint = victim.createSavepoint();
       cluster.assertFails(victim.lock(List.of(FIRST_KEY), true), Reason.DEADLOCK);
       victim.rollbackTo(savepoint);
@@ -856,13 +847,12 @@ final class LockingTest {
     Transaction older = beginAndLock(0, FIRST_KEY);
     Transaction victim = beginAndLock(1, SECOND_KEY);
     simulation.await(victim.lockRelations(Set.of(2L)));
-    victim.keepLocksAtDeadlock();
     CompletableFuture<Boolean> wait = older.lock(List.of(SECOND_KEY), true);
 
     cluster.assertFails(victim.lock(List.of(FIRST_KEY), true), Reason.DEADLOCK);
     simulation.runFor(Duration.ofSeconds(1));
 
-    KnownIssue.expectFailure(() -> assertThat(wait).isNotDone());
+    assertThat(wait).isNotDone();
   }
 
   @Test
@@ -887,10 +877,10 @@ final class LockingTest {
   @ValueSource(ints = {55, 100})
   void batchLocksAllEarlierRowsBesideALargeBlock(int heldPercentage) {
     holdRequiredLocks(heldPercentage);
-    // The total exceeds the capacity for optional locks, so each release must restore it.
+    // The total exceeds the capacity for implicit locks, so each release must restore it.
     for (int i = 0; i < 30; i++) {
       Transaction batch = beginBatch(1);
-      updateImplicitly(batch, createKeys(3, 1000));
+      updateKeys(batch, createKeys(3, 1000));
 
       simulation.await(batch.lock(List.of(FIRST_KEY), true));
 
@@ -904,67 +894,33 @@ final class LockingTest {
   void pipelineLocksAllRowsBeforeItsResultsBesideALargeBlock(int heldPercentage) {
     holdRequiredLocks(heldPercentage);
     Transaction pipeline = beginBatch(1);
-    updateImplicitly(pipeline, createKeys(3, 100));
+    updateKeys(pipeline, createKeys(3, 100));
 
     sendResults(pipeline);
-    updateImplicitly(pipeline, createKeys(4, 100));
+    updateKeys(pipeline, createKeys(4, 100));
 
     assertThat(isLocked(createKey(3, 99))).isTrue();
     assertThat(isLocked(createKey(4, 99))).isTrue();
   }
 
   @Test
-  void pipelineLocksAllRowsWithoutCapacityForOptionalLocks() {
-    exhaustOptionalLocks();
+  void pipelineLocksAllRowsWithoutCapacityForImplicitLocks() {
+    exhaustImplicitLocks();
     Transaction pipeline = beginBatch(1);
-    updateImplicitly(pipeline, createKeys(3, 100));
+    updateKeys(pipeline, createKeys(3, 100));
 
     sendResults(pipeline);
 
     assertThat(isLocked(createKey(3, 1))).isTrue();
-    boolean isLastKeyLocked = isLocked(createKey(3, 99));
-    KnownIssue.expectFailure(() -> assertThat(isLastKeyLocked).isTrue());
+    assertThat(isLocked(createKey(3, 99))).isTrue();
   }
 
   @Test
-  void retriedBatchWhoseLocksWereOmittedIsTheDeadlockVictim() {
-    exhaustOptionalLocks();
-    Transaction batch = cluster.beginStrict(1);
-    updateImplicitly(batch, createKeys(3, 100));
-    simulation.await(batch.lock(List.of(FIRST_KEY), true));
-    Transaction block = beginAndLock(1, createKey(3, 50));
-    CompletableFuture<Boolean> wait = block.lock(List.of(FIRST_KEY), true);
-
-    cluster.assertFails(batch.commit(), Reason.DEADLOCK);
-
-    assertThat(simulation.await(wait)).isTrue();
-  }
-
-  @ParameterizedTest(name = "isCommit={0}")
-  @ValueSource(booleans = {false, true})
-  void pipelineThatHasSentResultsIsNotThePreferredDeadlockVictim(boolean isCommit) {
-    exhaustOptionalLocks();
-    Transaction pipeline = beginBatch(1);
-    updateImplicitly(pipeline, createKeys(3, 100));
-    simulation.await(pipeline.lock(List.of(FIRST_KEY), true));
-    sendResults(pipeline);
-    byte[] omittedKey = createKey(3, 50);
-    CompletableFuture<Boolean> youngerWait =
-        beginAndLock(1, omittedKey).lock(List.of(FIRST_KEY), true);
-
-    CompletableFuture<?> olderWait =
-        isCommit ? pipeline.commit() : pipeline.lock(List.of(omittedKey), true);
-
-    cluster.assertFails(youngerWait, Reason.DEADLOCK);
-    simulation.await(olderWait);
-  }
-
-  @Test
-  void blockInKeyOrderSucceedsWithoutCapacityForOptionalLocks() {
-    exhaustOptionalLocks();
+  void blockInKeyOrderSucceedsWithoutCapacityForImplicitLocks() {
+    exhaustImplicitLocks();
     Transaction pipeline = beginBatch(1);
     List<byte[]> lastKeys = List.of(createKey(4, 1));
-    updateImplicitly(pipeline, createKeys(3, 100));
+    updateKeys(pipeline, createKeys(3, 100));
     simulation.await(pipeline.lock(lastKeys, true));
     sendResults(pipeline);
     Transaction block = cluster.beginStrict(1);
@@ -976,7 +932,7 @@ final class LockingTest {
 
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(wait).isDone();
-    KnownIssue.expectFailure(() -> assertThat(wait).isCompleted());
+    assertThat(wait).isCompleted();
   }
 
   private void holdRequiredLocks(int percentage) {
@@ -986,16 +942,11 @@ final class LockingTest {
             .lock(createKeys(2, TestCluster.MAX_LOCK_COUNT * percentage / 100), true));
   }
 
-  private void exhaustOptionalLocks() {
+  private void exhaustImplicitLocks() {
     Transaction batch = cluster.beginStrict(0);
     for (int i = 0; i < TestCluster.MAX_LOCK_COUNT / 2 / 1000; i++) {
-      simulation.await(batch.lockForImplicitWrite(createKeys(10 + i, 1000)));
+      simulation.await(batch.lockForWrite(createKeys(10 + i, 1000)));
     }
-  }
-
-  private void updateImplicitly(Transaction transaction, List<byte[]> keys) {
-    simulation.await(transaction.lockForImplicitWrite(keys));
-    keys.forEach(key -> transaction.put(key, encodeValue(1)));
   }
 
   private void sendResults(Transaction pipeline) {

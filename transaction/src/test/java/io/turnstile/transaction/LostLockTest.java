@@ -19,18 +19,14 @@ final class LostLockTest {
   enum Fault {
     PARTITION,
     FAILOVER,
-    IDLE_TIMEOUT,
-    DEADLOCK
+    IDLE_TIMEOUT
   }
 
   private static final byte[] LOCKED_KEY = createKey(1, 1);
   private static final byte[] OTHER_KEY = createKey(1, 2);
 
   private final TestCluster cluster = new TestCluster(1, 3, 1024, TransactionLimits.DEFAULT);
-
-  /** Older than {@link #holder}, which is therefore the victim of a deadlock. */
   private final Transaction waiter = cluster.beginStrict(2);
-
   private final Transaction holder = cluster.beginStrict(1);
 
   @ParameterizedTest
@@ -124,10 +120,6 @@ final class LostLockTest {
         cluster.simulation.runFor(Duration.ofSeconds(1));
       }
       case IDLE_TIMEOUT -> holder.setIdle(Optional.of(Duration.ofSeconds(1)));
-      case DEADLOCK -> {
-        lockKey(waiter, OTHER_KEY);
-        var _ = holder.lock(List.of(OTHER_KEY), true);
-      }
     }
     lockKey(waiter, LOCKED_KEY);
     cluster.simulation.await(waiter.commit());

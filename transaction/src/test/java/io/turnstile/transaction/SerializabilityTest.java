@@ -167,7 +167,7 @@ final class SerializabilityTest {
           execution.savepoint = transaction.createSavepoint();
           cluster.loop.onCompletion(
               transaction
-                  .lockRelations(Set.of())
+                  .lockLostAccesses()
                   .thenCompose(
                       _ -> {
                         if (execution.shouldPrefetchReadIndex

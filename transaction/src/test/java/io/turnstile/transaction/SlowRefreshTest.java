@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogPosition;
 import io.turnstile.storage.KeyValueIterator;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -166,7 +165,7 @@ final class SlowRefreshTest {
     }
 
     assertThat(commit).isCompleted();
-    KnownIssue.expectFailure(() -> assertThat(wasUpdateBlocked).containsOnly(false));
+    assertThat(wasUpdateBlocked).containsOnly(false);
   }
 
   @Test
@@ -189,15 +188,14 @@ final class SlowRefreshTest {
     }
 
     assertThat(commit).isCompleted();
-    assertThat(wasUpdateBlocked).startsWith(false);
-    KnownIssue.expectFailure(() -> assertThat(wasUpdateBlocked).containsOnly(false));
+    assertThat(wasUpdateBlocked).containsOnly(false);
   }
 
   /** The mover rewrites the range with the values that its readers already see. */
   @Test
   void moverDoesNotAbortAProtectedRead() {
     int rowCount = 100;
-    ClientHistory history = cluster.createStarvingClient(_ -> {});
+    ClientHistory history = cluster.createStarvingClient(loser -> TestKeys.countRows(loser, 2));
     Transaction load = cluster.beginStrict(2);
     for (int i = 0; i < rowCount; i++) {
       load.put(createKey(2, i), new byte[100_000]);

@@ -10,11 +10,11 @@ import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,9 +114,10 @@ final class StagedLockingTest {
   @ParameterizedTest
   @CsvSource({"7, false", "7, true", "100, false", "100, true"})
   void publicationWaitsForAProtectedRead(int row, boolean isRange) {
-    Transaction reader = cluster.beginStrict(2, cluster.createStarvingClient(_ -> {}));
-    Runnable read = isRange ? () -> scanRow(reader, row) : () -> reader.get(createKey(1, row));
-    cluster.simulation.await(cluster.runStatement(reader, 1, read));
+    Consumer<Transaction> read =
+        isRange ? loser -> scanRow(loser, row) : loser -> loser.get(createKey(1, row));
+    Transaction reader = cluster.beginStrict(2, cluster.createStarvingClient(read));
+    cluster.simulation.await(cluster.runStatement(reader, 1, () -> read.accept(reader)));
     CompletableFuture<?> commit = startBlockedCommit(stageRows());
 
     reader.put(createKey(2, 0), encodeValue(1));
@@ -211,23 +212,22 @@ final class StagedLockingTest {
   }
 
   @Test
-  void publicationWaitsForANinthSuccessiveProtectedRange() {
-    ClientHistory[] histories = new ClientHistory[9];
-    Arrays.setAll(histories, _ -> cluster.createStarvingClient(_ -> {}));
-    Transaction reader = protectRange(histories[0]);
-    CompletableFuture<?> commit = stageRows().commit();
+  void laterRetriesQueueBehindAWaitingPublication() {
+    Consumer<Transaction> read = loser -> scanRow(loser, LISTED_ROW);
+    Transaction first = cluster.beginStrict(2, cluster.createStarvingClient(read));
+    Transaction second = cluster.beginStrict(2, cluster.createStarvingClient(read));
+    cluster.simulation.await(first.lockLostAccesses());
+    CompletableFuture<?> commit = startBlockedCommit(stageRows());
+    CompletableFuture<?> secondLocks = second.lockLostAccesses();
+    assertBlocked(secondLocks);
 
-    for (int i = 1; i < histories.length; i++) {
-      assertBlocked(commit);
-      Transaction nextReader = protectRange(histories[i]);
-      reader.close();
-      reader = nextReader;
-    }
+    first.close();
 
-    KnownIssue.expectFailure(() -> assertBlocked(commit));
-    assertThat(commit).isCompleted();
-    reader.put(createKey(2, 0), encodeValue(1));
-    cluster.assertFails(reader.commit(), Reason.CONFLICT);
+    cluster.simulation.await(commit);
+    cluster.simulation.await(secondLocks);
+    assertThat(TestKeys.countRows(second, 1)).isEqualTo(ROW_COUNT);
+    second.put(createKey(2, 0), encodeValue(1));
+    cluster.simulation.await(second.commit());
   }
 
   /** Relation 1 stands for the catalog. The fourth attempt should either wait or commit. */
@@ -240,7 +240,7 @@ final class StagedLockingTest {
 
     for (int i = 0; i < hasAttemptFailed.length; i++) {
       try (Transaction attempt = cluster.beginStrict(2, history)) {
-        cluster.simulation.await(attempt.lockRelations(Set.of()));
+        cluster.simulation.await(attempt.lockLostAccesses());
         attempt.put(createKey(1, LISTED_ROW), new byte[1500]);
         attempt.put(createKey(2, 0), encodeValue(2));
         CompletableFuture<?> commit = attempt.commit();
@@ -254,12 +254,6 @@ final class StagedLockingTest {
 
     cluster.simulation.await(migration.commit());
     KnownIssue.expectFailure(() -> assertThat(hasAttemptFailed).contains(false));
-  }
-
-  private Transaction protectRange(ClientHistory history) {
-    Transaction reader = cluster.beginStrict(2, history);
-    cluster.simulation.await(cluster.runStatement(reader, 1, () -> scanRow(reader, LISTED_ROW)));
-    return reader;
   }
 
   private static void scanRow(Transaction reader, int row) {

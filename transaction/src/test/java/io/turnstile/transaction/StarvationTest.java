@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.log.LogPosition;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
@@ -127,7 +126,7 @@ final class StarvationTest {
     List<Boolean> outcomes = new ArrayList<>();
     for (int i = 0; i < 4; i++) {
       try (Transaction load = cluster.beginStrict(1, history)) {
-        simulation.await(load.lockRelations(Set.of()));
+        simulation.await(load.lockLostAccesses());
         outcomes.add(tryLoadAndIncrement(load));
       }
     }
@@ -138,16 +137,17 @@ final class StarvationTest {
   }
 
   @Test
-  void loadStillStarvesIfEachAttemptUsesAnotherConnection() {
+  void loadCommitsIfEachAttemptUsesAnotherConnection() {
     startIncrements();
     List<Boolean> outcomes = new ArrayList<>();
-    for (int i = 0; i < 8; i++) {
+    for (int i = 0; i < 4; i++) {
       try (Transaction load = cluster.beginStrict(1, ClientHistory.create(_ -> true))) {
-        simulation.await(load.lockRelations(Set.of()));
+        load.startStatement(1);
+        simulation.await(load.lockLostAccesses());
         outcomes.add(tryLoadAndIncrement(load));
       }
     }
-    KnownIssue.expectFailure(() -> assertThat(outcomes).contains(true));
+    assertThat(outcomes).containsExactly(false, false, false, true);
   }
 
   @Test
@@ -156,7 +156,7 @@ final class StarvationTest {
     Transaction earlier = cluster.beginStrict(2);
     loadRows(earlier, () -> {});
     Transaction escalated = cluster.beginStrict(1, history);
-    simulation.await(escalated.lockRelations(Set.of()));
+    simulation.await(escalated.lockLostAccesses());
     CompletableFuture<LogPosition> earlierCommit = earlier.commit();
     simulation.runFor(Duration.ofMillis(100));
 
@@ -174,7 +174,7 @@ final class StarvationTest {
     simulation.runFor(Duration.ofMillis(100));
 
     Transaction retry = simulation.await(loser.retry());
-    simulation.await(retry.lockRelations(Set.of()));
+    simulation.await(retry.lockLostAccesses());
     loadRows(retry, () -> {});
 
     simulation.await(retry.commit());
@@ -189,7 +189,7 @@ final class StarvationTest {
     simulation.runUntil(() -> incrementCount > 0, Duration.ofSeconds(10));
 
     Transaction retry = simulation.await(loser.retry());
-    simulation.await(retry.lockRelations(Set.of()));
+    simulation.await(retry.lockLostAccesses());
 
     assertThat(tryLoadAndIncrement(retry)).isTrue();
   }

@@ -66,6 +66,9 @@ final class TestCluster {
     boolean isGated;
     private final Executor tailChannel;
 
+    /** The term that its sequencer leads, or 0. */
+    private long ledTerm;
+
     Node(NodeDescriptor descriptor) {
       this.descriptor = descriptor;
       tailChannel = createOrderedChannel(() -> random.nextInt(2000));
@@ -265,10 +268,17 @@ final class TestCluster {
   CompletableFuture<Void> runStatement(
       Transaction transaction, long statementId, Runnable statement) {
     transaction.startStatement(statementId);
+    CompletableFuture<Void> locks = transaction.lockLostAccesses();
+    return locks.isDone()
+        ? locks.thenCompose(_ -> repeatUntilCurrent(transaction, statement))
+        : locks.thenComposeAsync(_ -> repeatUntilCurrent(transaction, statement), loop);
+  }
+
+  private CompletableFuture<Void> repeatUntilCurrent(Transaction transaction, Runnable statement) {
     Transaction.Savepoint start = transaction.createSavepoint();
     statement.run();
-    return (transaction.shouldLockReads()
-            ? transaction.lockContendedReads(start)
+    return (transaction.hasHotRows()
+            ? transaction.lockHotRows(start)
             : CompletableFuture.completedFuture(true))
         .thenCompose(
             isCurrent ->
@@ -281,8 +291,7 @@ final class TestCluster {
                     ? CompletableFuture.completedFuture(null)
                     : transaction
                         .restartFrom(start)
-                        .thenComposeAsync(
-                            _ -> runStatement(transaction, statementId, statement), loop),
+                        .thenComposeAsync(_ -> repeatUntilCurrent(transaction, statement), loop),
             loop);
   }
 
@@ -334,7 +343,11 @@ final class TestCluster {
             failure ->
                 Futures.unwrapFailure(failure) instanceof TransactionException exception
                         && exception.getReason() == TransactionException.Reason.CONFLICT
-                    ? transaction.retry().thenCompose(next -> runAttempt(next, body))
+                    ? transaction
+                        .retry()
+                        .thenCompose(
+                            next ->
+                                next.lockLostAccesses().thenCompose(_ -> runAttempt(next, body)))
                     : CompletableFuture.failedFuture(failure),
             loop);
   }
@@ -360,13 +373,21 @@ final class TestCluster {
     if (leader != null) {
       Node deposed = leader;
       long deposedTerm = term;
-      var _ =
-          simulation.schedule(
-              depositionDelay, () -> deposed.sequencer.onLeadershipLost(deposedTerm));
+      var _ = simulation.schedule(depositionDelay, () -> depose(deposed, deposedTerm));
     }
     leader = nodes.get(nodeIndex);
-    leader.sequencer.onLeadershipAcquired(++term, getCommittedCursor());
+    depose(leader, leader.ledTerm);
+    leader.ledTerm = ++term;
+    leader.sequencer.onLeadershipAcquired(term, getCommittedCursor());
     setVoters(IntStream.of(1, 2, nodeIndex + 1).distinct().sorted().boxed().toList());
+  }
+
+  /** Has no effect if {@code node} was elected again after {@code lostTerm}. */
+  private static void depose(Node node, long lostTerm) {
+    if (lostTerm != 0 && node.ledTerm == lostTerm) {
+      node.ledTerm = 0;
+      node.sequencer.onLeadershipLost(lostTerm);
+    }
   }
 
   /**
@@ -376,7 +397,7 @@ final class TestCluster {
     Cursor keptCursor = nodes.get(nodeIndex).replica.getBounds().orElseThrow().end();
     batches.removeIf(batch -> batch.getEndCursor().position().isAfter(keptCursor.position()));
     uncommittedBatches.clear();
-    leader.sequencer.onLeadershipLost(term);
+    depose(leader, term);
     term += Terms.RECOVERY_GAP;
     electLeader(nodeIndex, Duration.ZERO);
     nodes.forEach(Node::resumeTail);

@@ -76,6 +76,7 @@ final class ConflictWindow {
 
   private final long[] positions;
   private final long[] keyHashes;
+  private final boolean[] isDeletion;
   private final int[] keyOffsets;
   private final short[] keyLengths;
   private final byte[] keyBytes;
@@ -94,6 +95,7 @@ final class ConflictWindow {
     this.floorPosition = floorPosition;
     positions = new long[writeCount];
     keyHashes = new long[writeCount];
+    isDeletion = new boolean[writeCount];
     keyOffsets = new int[writeCount];
     keyLengths = new short[writeCount];
     keyBytes = new byte[Math.max(writeCount * KEY_BYTES_PER_WRITE, 4 * MAX_STORED_KEY_BYTES)];
@@ -114,6 +116,7 @@ final class ConflictWindow {
                 writes.getLogBytes(),
                 writes.getKeyOffset(i),
                 writes.getKeyLength(i));
+        isDeletion[getSlot(sequence)] = writes.isDeletion(i);
         partitionChains.link(writes.getPartitionHash(i), sequence);
         relationChains.link(writes.getRelationHash(i), sequence);
       }
@@ -253,9 +256,11 @@ final class ConflictWindow {
     for (long sequence = keyChains.getHead(keyHash);
         sequence > afterSequence && positions[getSlot(sequence)] > afterPosition;
         sequence = keyChains.getPrevious(sequence)) {
-      if (keyHashes[getSlot(sequence)] == keyHash
-          && !ignoredPositions.contains(positions[getSlot(sequence)])) {
-        return positions[getSlot(sequence)];
+      int slot = getSlot(sequence);
+      if ((keyHashes[slot] == keyHash
+              || (KeyHashes.toExistenceHash(keyHashes[slot]) == keyHash && isDeletion[slot]))
+          && !ignoredPositions.contains(positions[slot])) {
+        return positions[slot];
       }
     }
     return afterPosition;
@@ -282,6 +287,7 @@ final class ConflictWindow {
     if (KeyHashes.isWithinOneRelation(new KeyRange(start, deletion.value()))) {
       long sequence =
           allocateWrite(position, KeyHashes.hashRelation(start), start, 0, start.length);
+      isDeletion[getSlot(sequence)] = false;
       keyLengths[getSlot(sequence)] = RANGE_DELETION;
     } else {
       floorPosition = position;

@@ -1,5 +1,6 @@
 package io.turnstile.sequencer.lock;
 
+import io.turnstile.sequencer.protocol.LockKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +26,12 @@ public final class LockTable {
   public enum Result {
     GRANTED,
     CANCELED,
-    /** The owner was the victim of a cycle; see {@link Owner#setKeepLocksAtDeadlock}. */
-    DEADLOCK
+    /** The owner was the youngest in a cycle of requested locks, and keeps those. */
+    DEADLOCK,
+    /**
+     * The owner has lost locks to end a cycle, as {@link LockKind} describes, and can try again.
+     */
+    REVOKED
   }
 
   /** One transaction's locks. */
@@ -37,8 +43,7 @@ public final class LockTable {
     private @Nullable Lock awaitedLock;
     private boolean isYielding;
     private int lossCount;
-    private boolean isPreferredVictim;
-    private boolean shouldKeepLocksAtDeadlock;
+    private int revocationCount;
 
     public Owner(int nodeId, long startMicros) {
       this.nodeId = nodeId;
@@ -49,7 +54,7 @@ public final class LockTable {
       return nodeId;
     }
 
-    /** Returns how often a waiter or a deadlock has taken its locks. */
+    /** Returns how often a waiter has taken its yielded locks. */
     public int getLossCount() {
       return lossCount;
     }
@@ -58,20 +63,9 @@ public final class LockTable {
       return heldLocks.size();
     }
 
-    /** A deadlock's victim is the youngest of its preferred owners, or else of all. */
-    public void setPreferredVictim(boolean isPreferred) {
-      isPreferredVictim = isPreferred;
-    }
-
-    /** By default, a deadlock's victim loses all its locks. */
-    public void setKeepLocksAtDeadlock(boolean shouldKeep) {
-      shouldKeepLocksAtDeadlock = shouldKeep;
-    }
-
-    private boolean isBetterVictimThan(Owner other) {
-      return isPreferredVictim == other.isPreferredVictim
-          ? startMicros > other.startMicros
-          : isPreferredVictim;
+    /** Returns how many of its requests have ended with {@link Result#REVOKED}. */
+    public int getRevocationCount() {
+      return revocationCount;
     }
 
     public boolean isHoldingOrWaiting() {
@@ -88,7 +82,7 @@ public final class LockTable {
     private final long keyHash;
     private final Deque<Owner> waiters = new ArrayDeque<>(0);
     private Owner holder;
-    private boolean isOptional;
+    private LockKind kind = LockKind.SPECULATIVE;
 
     Lock(long keyHash, Owner holder) {
       this.keyHash = keyHash;
@@ -98,39 +92,37 @@ public final class LockTable {
 
   private static final class Request {
     private final long[] keyHashes;
-    private final int optionalCount;
+    private final int speculativeCount;
+    private final LockKind kind;
     private final Consumer<Result> callback;
     private int nextIndex;
 
-    Request(long[] keyHashes, int optionalCount, Consumer<Result> callback) {
-      this.optionalCount = optionalCount;
+    Request(long[] keyHashes, int speculativeCount, LockKind kind, Consumer<Result> callback) {
       this.keyHashes = keyHashes;
+      this.speculativeCount = speculativeCount;
+      this.kind = kind;
       this.callback = callback;
     }
 
-    boolean isCurrentKeyOptional() {
-      return nextIndex > 0 && nextIndex <= optionalCount;
+    LockKind getCurrentKind() {
+      return nextIndex <= speculativeCount ? LockKind.SPECULATIVE : kind;
     }
   }
+
+  /** After this many revocations an owner's rows count as requested, so that it cannot starve. */
+  private static final int MAX_REVOCATION_COUNT = 3;
 
   private final Map<Long, Lock> locks = new HashMap<>();
   private final Deque<Runnable> continuations = new ArrayDeque<>();
   private boolean isRunningContinuations;
-  private long pendingKeyCount;
-  private int optionalLockCount;
-
-  /** Returns how many keys the waiting requests have yet to reach. */
-  public long getPendingKeyCount() {
-    return pendingKeyCount;
-  }
+  private int explicitLockCount;
 
   public int getLockCount() {
     return locks.size();
   }
 
-  /** Returns how many of {@link #getLockCount} were acquired as optional keys. */
-  public int getOptionalLockCount() {
-    return optionalLockCount;
+  public int getExplicitLockCount() {
+    return explicitLockCount;
   }
 
   public boolean isLockedByOther(long keyHash, @Nullable Owner owner) {
@@ -155,37 +147,40 @@ public final class LockTable {
     Deque<Owner> waiters = Objects.requireNonNull(locks.get(keyHash)).waiters;
     waiters.removeAll(Set.copyOf(owners));
     for (Owner owner : owners.reversed()) {
-      setRequest(owner, new Request(new long[0], 0, _ -> {}));
+      owner.request = new Request(new long[0], 0, LockKind.SPECULATIVE, _ -> {});
       waiters.addFirst(owner);
     }
   }
 
   /** Returns whether {@code owner} now holds the key. */
-  public boolean tryAcquire(Owner owner, long keyHash) {
-    return tryAcquire(owner, keyHash, false);
-  }
-
-  private boolean tryAcquire(Owner owner, long keyHash, boolean isOptional) {
+  public boolean tryAcquire(Owner owner, long keyHash, LockKind kind) {
     owner.isYielding = false;
     Lock lock = locks.get(keyHash);
     if (lock == null) {
       lock = new Lock(keyHash, owner);
-      setOptional(lock, isOptional);
       locks.put(keyHash, lock);
       owner.heldLocks.add(lock);
     }
-    return lock.holder.equals(owner);
+    boolean isHeld = lock.holder.equals(owner);
+    if (isHeld && kind.compareTo(lock.kind) > 0) {
+      setKind(lock, kind);
+    }
+    return isHeld;
   }
 
-  /** Acquires all keys. {@code callback} runs exactly once, possibly before this call returns. */
-  public void acquire(Owner owner, long[] keyHashes, Consumer<Result> callback) {
-    acquire(owner, keyHashes, 0, callback);
-  }
-
-  /** The first {@code optionalCount} keys count toward {@link #getOptionalLockCount}. */
-  public void acquire(Owner owner, long[] keyHashes, int optionalCount, Consumer<Result> callback) {
+  /**
+   * Acquires all keys: the first {@code speculativeCount} as {@link LockKind#SPECULATIVE}, and the
+   * others as {@code kind}. For a {@link LockKind#READ} lock, it only awaits the release. {@code
+   * callback} runs exactly once, possibly before this call returns.
+   */
+  public void acquire(
+      Owner owner,
+      long[] keyHashes,
+      int speculativeCount,
+      LockKind kind,
+      Consumer<Result> callback) {
     endRequest(owner, Result.CANCELED);
-    setRequest(owner, new Request(keyHashes, optionalCount, callback));
+    owner.request = new Request(keyHashes, speculativeCount, kind, callback);
     continueRequest(owner);
     runContinuations();
   }
@@ -213,7 +208,7 @@ public final class LockTable {
   /** Cancels the owner's wait and passes each of its locks to the next waiter. */
   public void releaseAll(Owner owner) {
     endRequest(owner, Result.CANCELED);
-    releaseLocks(owner);
+    releaseLocks(owner, _ -> true);
     runContinuations();
   }
 
@@ -234,18 +229,10 @@ public final class LockTable {
     runContinuations();
   }
 
-  private void setOptional(Lock lock, boolean isOptional) {
-    optionalLockCount += (isOptional ? 1 : 0) - (lock.isOptional ? 1 : 0);
-    lock.isOptional = isOptional;
-  }
-
-  private void setRequest(Owner owner, @Nullable Request request) {
-    pendingKeyCount += countPendingKeys(request) - countPendingKeys(owner.request);
-    owner.request = request;
-  }
-
-  private static int countPendingKeys(@Nullable Request request) {
-    return request == null ? 0 : request.keyHashes.length - request.nextIndex;
+  private void setKind(Lock lock, LockKind kind) {
+    explicitLockCount +=
+        (kind == LockKind.EXPLICIT ? 1 : 0) - (lock.kind == LockKind.EXPLICIT ? 1 : 0);
+    lock.kind = kind;
   }
 
   private void continueRequest(Owner owner) {
@@ -255,13 +242,12 @@ public final class LockTable {
     }
     while (request.nextIndex < request.keyHashes.length) {
       long keyHash = request.keyHashes[request.nextIndex++];
-      pendingKeyCount--;
-      if (!tryAcquire(owner, keyHash, request.isCurrentKeyOptional())) {
+      if (!tryAcquire(owner, keyHash, request.getCurrentKind())) {
         Lock lock = Objects.requireNonNull(locks.get(keyHash));
         lock.waiters.addLast(owner);
         owner.awaitedLock = lock;
         if (lock.holder.isYielding) {
-          revokeLocks(lock.holder);
+          takeYieldedLocks(lock.holder);
         } else {
           resolveDeadlock(owner);
         }
@@ -273,19 +259,32 @@ public final class LockTable {
 
   /** The graph had no cycle before {@code waiter} began to wait, so any cycle includes it. */
   private void resolveDeadlock(Owner waiter) {
-    Owner victim = waiter;
-    for (Lock lock = waiter.awaitedLock; lock != null; lock = lock.holder.awaitedLock) {
-      if (lock.holder.equals(waiter)) {
-        endRequest(victim, Result.DEADLOCK);
-        if (!victim.shouldKeepLocksAtDeadlock) {
-          revokeLocks(victim);
-        }
-        return;
+    Lock weakest = Objects.requireNonNull(waiter.awaitedLock);
+    Owner youngest = waiter;
+    boolean isRevocable = false;
+    for (Lock lock = weakest; lock != null; lock = lock.holder.awaitedLock) {
+      int order = getPriority(lock).compareTo(getPriority(weakest));
+      if (order < 0 || (order == 0 && lock.holder.startMicros > weakest.holder.startMicros)) {
+        weakest = lock;
       }
-      if (lock.holder.isBetterVictimThan(victim)) {
-        victim = lock.holder;
+      youngest = lock.holder.startMicros > youngest.startMicros ? lock.holder : youngest;
+      isRevocable |= getPriority(lock) == LockKind.SPECULATIVE || lock.kind == LockKind.READ;
+      if (!lock.holder.equals(waiter)) {
+        continue;
       }
+      Owner victim = isRevocable ? weakest.holder : youngest;
+      LockKind revokedKind = isRevocable ? getPriority(weakest) : LockKind.SPECULATIVE;
+      endRequest(victim, isRevocable ? Result.REVOKED : Result.DEADLOCK);
+      releaseLocks(victim, held -> held.kind == LockKind.SPECULATIVE || held.kind == revokedKind);
+      victim.revocationCount += isRevocable ? 1 : 0;
+      return;
     }
+  }
+
+  private static LockKind getPriority(Lock lock) {
+    return lock.kind == LockKind.SPECULATIVE && lock.holder.revocationCount >= MAX_REVOCATION_COUNT
+        ? LockKind.WRITE
+        : lock.kind;
   }
 
   private void endRequest(Owner owner, Result result) {
@@ -295,43 +294,50 @@ public final class LockTable {
     }
     Request request = owner.request;
     if (request != null) {
-      setRequest(owner, null);
+      owner.request = null;
       continuations.addLast(() -> request.callback.accept(result));
     }
   }
 
   private void releaseYieldedLocksIfAwaited(Owner owner) {
     if (owner.isYielding && owner.heldLocks.stream().anyMatch(lock -> !lock.waiters.isEmpty())) {
-      revokeLocks(owner);
+      takeYieldedLocks(owner);
     }
   }
 
-  private void revokeLocks(Owner owner) {
+  private void takeYieldedLocks(Owner owner) {
     owner.lossCount++;
-    releaseLocks(owner);
+    releaseLocks(owner, _ -> true);
   }
 
-  private void releaseLocks(Owner owner) {
-    owner.heldLocks.forEach(this::passToNextWaiter);
-    owner.heldLocks.clear();
+  private void releaseLocks(Owner owner, Predicate<Lock> isReleased) {
+    List<Lock> released = owner.heldLocks.stream().filter(isReleased).toList();
+    owner.heldLocks.removeIf(isReleased);
+    released.forEach(this::passToNextWaiter);
   }
 
   private void passToNextWaiter(Lock lock) {
-    Owner next = lock.waiters.pollFirst();
-    setOptional(lock, next != null && next.request != null && next.request.isCurrentKeyOptional());
+    Owner next = lock.kind == LockKind.READ ? null : lock.waiters.pollFirst();
     if (next == null) {
+      setKind(lock, LockKind.SPECULATIVE);
       locks.remove(lock.keyHash);
+      lock.waiters.forEach(this::resumeWaiter);
     } else {
+      setKind(lock, Objects.requireNonNull(next.request).getCurrentKind());
       lock.holder = next;
-      next.awaitedLock = null;
       next.heldLocks.add(lock);
-      continuations.addLast(
-          () -> {
-            continueRequest(next);
-            // A promoted waiter has no pending request at its origin, so it may have yielded.
-            releaseYieldedLocksIfAwaited(next);
-          });
+      resumeWaiter(next);
     }
+  }
+
+  private void resumeWaiter(Owner waiter) {
+    waiter.awaitedLock = null;
+    continuations.addLast(
+        () -> {
+          continueRequest(waiter);
+          // A promoted waiter has no pending request at its origin, so it may have yielded.
+          releaseYieldedLocksIfAwaited(waiter);
+        });
   }
 
   /** Callbacks call this table again; queueing them keeps a long handoff chain off the stack. */

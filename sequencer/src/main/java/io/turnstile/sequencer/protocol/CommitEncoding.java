@@ -34,7 +34,6 @@ final class CommitEncoding {
     writer.writeVarLong(commit.assumedValues().size());
     commit.assumedValues().forEach(value -> FORWARDED_VALUE_CODEC.write(value, writer));
     KeyHashes.CODEC.write(commit.postponedLocks(), writer);
-    writer.writeByte(commit.hasSentResults() ? 1 : 0);
     writer.writeByte(commit.requiredLockEpoch().isPresent() ? 1 : 0);
     commit.requiredLockEpoch().ifPresent(epoch -> LOCK_EPOCH_CODEC.write(epoch, writer));
     writer.writeByte(commit.stagedWrites().isEmpty() ? 0 : 1);
@@ -55,7 +54,6 @@ final class CommitEncoding {
         reader.readUnsignedByte() != 0,
         readForwardedValues(reader),
         KeyHashes.CODEC.read(reader),
-        reader.readUnsignedByte() != 0,
         reader.readUnsignedByte() != 0
             ? Optional.of(LOCK_EPOCH_CODEC.read(reader))
             : Optional.empty(),

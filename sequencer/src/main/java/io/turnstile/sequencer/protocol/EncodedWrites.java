@@ -101,6 +101,10 @@ public final class EncodedWrites extends AbstractList<Mutation> implements Rando
     return keyHashes;
   }
 
+  public boolean isDeletion(int index) {
+    return logBytes[getField(index, START_OFFSET)] == Mutation.Kind.DELETE.ordinal();
+  }
+
   public boolean isRangeDeletion(int index) {
     return logBytes[getField(index, START_OFFSET)] == Mutation.Kind.DELETE_RANGE.ordinal();
   }

@@ -38,6 +38,14 @@ public record KeyHashes(long[] values) {
   }
 
   /**
+   * Returns the hash for a read of only the existence of the key with {@code keyHash}. Only a
+   * deletion counts as a write of it. The low bits, which select a bucket, are unchanged.
+   */
+  public static long toExistenceHash(long keyHash) {
+    return keyHash ^ Long.MIN_VALUE;
+  }
+
+  /**
    * Hashes the relation ID of {@code key}. A range deletion counts as a write of this hash, and
    * every reader of the relation includes it in its {@link ReadFootprint}.
    */

@@ -1,5 +1,6 @@
 package io.turnstile.sequencer.protocol;
 
+import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
 import io.turnstile.runtime.message.OpaqueEncoding;
 import java.util.List;
@@ -19,8 +20,6 @@ public sealed interface Operation {
     CONFLICTING_WRITES,
     /** Like {@link #CONFLICTING_WRITES}, and accepts {@link Outcome.ForwardedValue}s. */
     CONFLICTING_WRITES_WITH_VALUES,
-    /** All written keys; the reads are protected as by {@link ProtectReads}. */
-    ALL,
     /** Like {@link #CONFLICTING_WRITES}, and the commit does not wait for protected reads. */
     IGNORE_READ_PROTECTIONS
   }
@@ -40,8 +39,6 @@ public sealed interface Operation {
    * @param postponedLocks the keys that its statements would have locked, in their order. A commit
    *     that needs any key's lock takes these first, and so forms no cycle with a block that runs
    *     the same statements
-   * @param hasSentResults whether the client may have results, so that the origin cannot retry the
-   *     transaction after a deadlock
    * @param requiredLockEpoch the epoch of its explicit locks. In any other, the outcome is {@link
    *     Outcome.LocksLost}
    * @param rowChanges logged with the mutations, and never without one
@@ -55,7 +52,6 @@ public sealed interface Operation {
       boolean isResubmission,
       List<Outcome.ForwardedValue> assumedValues,
       KeyHashes postponedLocks,
-      boolean hasSentResults,
       Optional<LockEpoch> requiredLockEpoch,
       StagedWrites stagedWrites,
       byte[] rowChanges)
@@ -67,13 +63,9 @@ public sealed interface Operation {
   /**
    * Locks {@code keys}, in their order, and reports the position of their last write.
    *
-   * @param postponedLocks as in {@link Commit}. They are locked before {@code keys} if the lock
-   *     table has capacity, and the outcome does not cover them
-   * @param isOptional whether the transaction continues after {@link Outcome.TooManyLocks}, which a
-   *     large request then gets once the capacity for optional locks is exhausted
-   * @param hasSentResults as in {@link Commit}
-   * @param shouldKeepLocksAtDeadlock whether {@link Outcome.Deadlock} ends only the wait. The
-   *     origin then releases the locks that followed its savepoint
+   * @param postponedLocks as in {@link Commit}. They are locked before {@code keys}, and the
+   *     outcome does not cover them
+   * @param kind unless it is {@link LockKind#EXPLICIT}, a full lock table omits keys without notice
    */
   record Lock(
       long transactionId,
@@ -81,27 +73,20 @@ public sealed interface Operation {
       KeyHashes keys,
       boolean shouldWait,
       KeyHashes postponedLocks,
-      boolean isOptional,
-      boolean hasSentResults,
-      boolean shouldKeepLocksAtDeadlock)
-      implements Operation {
-    /**
-     * How many optional keys of a request are locked even without capacity for them. Every
-     * connection can use this at once, so it is small. The first keys suffice to queue behind a
-     * block that runs the same statements.
-     */
-    public static final int OPTIONAL_KEY_ALLOWANCE_COUNT = 32;
-  }
+      LockKind kind)
+      implements Operation {}
 
   /** Locks the first {@code count} candidates that are free and unchanged since the snapshot. */
   record LockAvailable(long transactionId, long snapshotPosition, KeyHashes candidates, int count)
       implements Operation {}
 
   /**
-   * Adds {@code reads} to those whose writers wait for this transaction, and reports the position
-   * of the last such write.
+   * Waits for the earlier such requests that write what this one reads, or read what it writes.
+   * Then locks the first key of each of {@code writes}, makes the writers of {@code reads} wait,
+   * and reports the end of the log.
    */
-  record ProtectReads(long transactionId, ReadFootprint reads) implements Operation {}
+  record LockAccesses(long transactionId, ReadFootprint reads, List<KeyRange> writes)
+      implements Operation {}
 
   /** Fails the transaction's operation if it is waiting for a lock. Has no outcome. */
   record CancelWait(long transactionId) implements Operation {}
@@ -140,9 +125,6 @@ public sealed interface Operation {
   /**
    * Queues for the locks and read protections that others hold on one batch of {@code
    * stagedWrites}. Precedes a commit whose staged keys are too many for its own message.
-   *
-   * @param hasSentResults as in {@link Commit}
    */
-  record AwaitStagedKeys(long transactionId, StagedWrites stagedWrites, boolean hasSentResults)
-      implements Operation {}
+  record AwaitStagedKeys(long transactionId, StagedWrites stagedWrites) implements Operation {}
 }

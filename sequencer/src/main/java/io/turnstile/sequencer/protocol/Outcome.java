@@ -7,7 +7,7 @@ public sealed interface Outcome {
   /** The last write to a key that the receiver has locked. It may not be committed yet. */
   record ForwardedValue(long keyHash, long position, byte[] key, byte[] value) {}
 
-  /** The read index, the commit position, or the position of the last write to protected reads. */
+  /** The read index, the commit position, or the end of the log when reads were locked. */
   record Success(long position) implements Outcome {}
 
   /** The keys were locked in {@code epoch}, and {@code position} includes their last write. */
@@ -47,7 +47,7 @@ public sealed interface Outcome {
   /** Another transaction holds a lock, and the operation did not wait or its wait was canceled. */
   record LockNotAvailable() implements Outcome {}
 
-  /** The locks of all transactions would exceed {@code maxLockCount}. None was taken. */
+  /** The explicit locks of all transactions would exceed {@code maxLockCount}. None was taken. */
   record TooManyLocks(int maxLockCount) implements Outcome {}
 
   /**
@@ -56,10 +56,7 @@ public sealed interface Outcome {
    */
   record PartiallyLocked(int keyCount, Locked grant) implements Outcome {}
 
-  /**
-   * The transaction was the youngest in a wait cycle. It has lost its locks, unless its request had
-   * {@link Operation.Lock#shouldKeepLocksAtDeadlock}.
-   */
+  /** The transaction was the youngest in a wait cycle. It keeps the locks that it requested. */
   record Deadlock() implements Outcome {}
 
   /**

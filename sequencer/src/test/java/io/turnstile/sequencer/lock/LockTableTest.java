@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.sequencer.lock.LockTable.Owner;
 import io.turnstile.sequencer.lock.LockTable.Result;
+import io.turnstile.sequencer.protocol.LockKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,8 +20,9 @@ final class LockTableTest {
 
   @BeforeEach
   void promoteYieldingSuccessors() {
-    assertThat(table.tryAcquire(holder, KEY_HASH)).isTrue();
-    successors.forEach(owner -> table.acquire(owner, new long[] {KEY_HASH}, _ -> {}));
+    assertThat(table.tryAcquire(holder, KEY_HASH, LockKind.EXPLICIT)).isTrue();
+    successors.forEach(
+        owner -> table.acquire(owner, new long[] {KEY_HASH}, 0, LockKind.EXPLICIT, _ -> {}));
     table.promoteWaiters(KEY_HASH, successors);
     successors.forEach(table::yieldLocks);
   }
@@ -28,24 +30,11 @@ final class LockTableTest {
   @Test
   void passesTheLockToAnExistingWaiter() {
     List<Result> results = new ArrayList<>();
-    table.acquire(new Owner(2, 4), new long[] {KEY_HASH}, results::add);
+    table.acquire(new Owner(2, 4), new long[] {KEY_HASH}, 0, LockKind.EXPLICIT, results::add);
     assertThat(results).isEmpty();
     table.releaseAll(holder);
     assertThat(results).containsExactly(Result.GRANTED);
     assertThat(successors).allMatch(owner -> owner.getLossCount() == 1);
-  }
-
-  @Test
-  void countsPendingKeysUntilTheirRequestEnds() {
-    List<Owner> waiters = List.of(new Owner(2, 4), new Owner(2, 5), new Owner(2, 6));
-    waiters.forEach(owner -> table.acquire(owner, new long[] {KEY_HASH, 8, 9}, _ -> {}));
-    assertThat(table.getPendingKeyCount()).isEqualTo(6);
-    table.cancelWait(waiters.get(0));
-    table.promoteWaiters(KEY_HASH, List.of(waiters.get(1)));
-    assertThat(table.getPendingKeyCount()).isEqualTo(2);
-    table.releaseAll(waiters.get(1));
-    table.releaseAll(holder);
-    assertThat(table.getPendingKeyCount()).isZero();
   }
 
   @Test

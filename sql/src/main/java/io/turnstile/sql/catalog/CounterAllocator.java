@@ -154,9 +154,9 @@ public final class CounterAllocator {
     if (!transaction.isSnapshotStrict()
         || readReservedCount(counterId, transaction::getUntracked)
             != fetchReservedCount(counterId, context)) {
-      // A move would change what the system catalogs show. Only a starving transaction needs one,
-      // to protect a read of the counter itself.
-      if (transaction.isSnapshotStrict() && !transaction.isStarving()) {
+      // A move would change what the system catalogs show. Only a retry needs one, so that
+      // the next retry locks a read of the counter itself.
+      if (transaction.isSnapshotStrict() && !transaction.isRetry()) {
         long reservedCount =
             context.await(runAsync(internal -> watchCounter(counterId, 0, internal)));
         if (!readMarker(counterId, reservedCount, transaction)) {

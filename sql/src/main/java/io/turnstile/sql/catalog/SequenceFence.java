@@ -44,8 +44,8 @@ public final class SequenceFence {
                       counterId, watchedCount, watchedCount > safeCount ? watchedCount : 0);
                 }));
     counters.revokeNumbers(watch.counterId, watch.revokedCount);
-    if (transaction.isStarving()) {
-      // It can protect only a key that its next attempt reads too.
+    if (transaction.isRetry()) {
+      // Its next attempt can lock only a key that this one has read too.
       counters.countUsedNumbers(watch.counterId, transaction, context);
     }
     CounterAllocator.readMarker(watch.counterId, watch.watchedCount, transaction);

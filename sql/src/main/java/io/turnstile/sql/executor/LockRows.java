@@ -247,13 +247,6 @@ public record LockRows(
 
     @Override
     int lockBatch(int count) {
-      if (isFirstBatch
-          && frame.isSuspendable()
-          && !isInputVolatile
-          && frame.getTransaction().isStarving()) {
-        // Only the reads of the first step are protected from other writers.
-        readCandidates(getRowBound(), count);
-      }
       if (locking.isShared()) {
         return 1;
       }

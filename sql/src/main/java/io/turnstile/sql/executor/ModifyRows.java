@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,14 +178,11 @@ public record ModifyRows(
       return;
     }
     Transaction transaction = frame.getTransaction();
-    boolean isInBlock = frame.getContext().isInWritableBlock();
-    if (!isInBlock && !frame.getContext().canLaterStatementWrite()) {
+    if (!frame.getContext().isInWritableBlock() && !frame.getContext().canLaterStatementWrite()) {
       transaction.recordLockOrder(keys);
       return;
     }
-    CompletableFuture<Boolean> isCurrent =
-        isInBlock ? transaction.lockForWrite(keys) : transaction.lockForImplicitWrite(keys);
-    if (!frame.getContext().await(isCurrent)) {
+    if (!frame.getContext().await(transaction.lockForWrite(keys))) {
       throw new StaleSnapshotException();
     }
   }

@@ -288,6 +288,8 @@ final class CommandExecutor {
     prepareWrite(FileRole.READ_WRITE);
     context.markDataModified();
     Transaction transaction = block.getWriteTransaction();
+    transaction.startStatement(copy.tableName().hashCode());
+    StatementRepeater.lockLostAccesses(transaction, context);
     try (RowInserter inserter =
         StatementRepeater.runStep(
             transaction,

@@ -5,8 +5,8 @@ import io.turnstile.transaction.ClientHistory;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.contention.ContentionPolicy;
 import io.turnstile.transaction.snapshot.Snapshot;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,8 @@ record Attempt(
     ContentionPolicy contention,
     AttemptLifecycle lifecycle,
     ReadSet reads,
-    WriteSet writes) {
+    WriteSet writes,
+    AtomicReference<@Nullable TransactionException> conflict) {
   Snapshot getSnapshot() {
     return lifecycle.getSnapshot();
   }
@@ -46,13 +47,13 @@ record Attempt(
         && exception.getReason() == reason;
   }
 
-  /** Tells the contention policy if {@code failure} is a conflict, and returns whether it is. */
-  boolean recordIfConflict(@Nullable Throwable failure) {
-    boolean isConflict = hasReason(failure, TransactionException.Reason.CONFLICT);
-    if (isConflict) {
-      contention.recordConflict(writes.hasStages() ? writes.findAccessedRelationIds() : Set.of());
+  /** Makes the end of the attempt report {@code failure}, if it is a conflict. */
+  void recordIfConflict(@Nullable Throwable failure) {
+    if (failure != null
+        && Futures.unwrapFailure(failure) instanceof TransactionException exception
+        && exception.getReason() == TransactionException.Reason.CONFLICT) {
+      conflict.set(exception);
     }
-    return isConflict;
   }
 
   static <T extends @Nullable Object> CompletableFuture<T> runCatching(

@@ -1,7 +1,6 @@
 package io.turnstile.transaction.attempt;
 
 import io.turnstile.log.LogPosition;
-import io.turnstile.sequencer.protocol.Operation.LockPolicy;
 import io.turnstile.sequencer.protocol.Outcome;
 import io.turnstile.sequencer.protocol.StagedWrites;
 import io.turnstile.transaction.OriginContext;
@@ -39,6 +38,7 @@ final class AttemptCommitter {
   private volatile boolean hasCommittedWrites;
   private int slowRefusalCount;
   private boolean shouldOmitStagedKeys;
+  private boolean hasLostForwardedRow;
 
   AttemptCommitter(Attempt attempt, SnapshotRefresher refresher, AttemptLocks locks) {
     this.attempt = attempt;
@@ -164,14 +164,14 @@ final class AttemptCommitter {
   }
 
   private CompletableFuture<Long> resubmitWrites() {
-    attempt.contention().recordRefusal();
     for (Outcome.ForwardedValue value : remote.getForwardedValues()) {
       if (reads.hasReadOtherValue(value.keyHash(), value.value())) {
+        hasLostForwardedRow = true;
         throw TransactionException.createReadConflict(Keys.getRelationId(value.key()));
       }
     }
     return sendStagedKeysAheadIfNeeded()
-        .thenCompose(_ -> protectReadsIfStarving())
+        .thenCompose(_ -> remote.recordRefusal(attempt.contention().chooseCommitLocks(false)))
         .thenCompose(_ -> refresher.refreshToRecentSnapshot(remote.getRequiredPosition()))
         .thenComposeAsync(
             _ -> shouldStageForCommit() ? stageAndSubmitWrites() : submitWrites(false),
@@ -197,17 +197,9 @@ final class AttemptCommitter {
     return context.getNowNanos() - startNanos >= SLOW_REQUEST_DURATION.toNanos();
   }
 
-  /** The commit of a transaction that has locked relations bypasses locks, and so takes none. */
-  private CompletableFuture<Void> protectReadsIfStarving() {
-    return remote.getLockedRelationIds().isEmpty()
-            || attempt.contention().chooseCommitLocks(false) != LockPolicy.ALL
-        ? CompletableFuture.completedFuture(null)
-        : remote.protectSubmittedReads();
-  }
-
   private CommitPlan createPlan() {
     var plan = new CommitPlan(attempt.getSnapshot());
-    reads.addTo(plan, 0);
+    reads.addTo(plan);
     writes.checkStagesAreOpen(attempt.getSnapshot());
     writes.addTo(plan);
     return plan;
@@ -233,8 +225,13 @@ final class AttemptCommitter {
   }
 
   private void endCommit(@Nullable Throwable failure) {
-    boolean isConflict = attempt.recordIfConflict(failure);
+    attempt.recordIfConflict(failure);
+    boolean isConflict = Attempt.hasReason(failure, Reason.CONFLICT);
     if (isConflict) {
+      if (!refresher.isSnapshotStrict() && (hasLostForwardedRow || !remote.wasRetried())) {
+        // The node's own retry keeps the rows for which the refused commit has queued.
+        attempt.conflict().set(null);
+      }
       context.statistics().conflictCount.increment();
     }
     attempt.lifecycle().endCommit(isConflict);

@@ -1,12 +1,12 @@
 package io.turnstile.transaction.attempt;
 
-import io.turnstile.log.KeyRange;
 import io.turnstile.sequencer.protocol.LockEpoch;
-import io.turnstile.sequencer.protocol.Operation;
+import io.turnstile.sequencer.protocol.LockKind;
 import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionException.Reason;
-import io.turnstile.transaction.attempt.RemoteTransaction.LockKind;
 import io.turnstile.transaction.contention.ContentionPolicy;
+import io.turnstile.transaction.contention.LostAttempts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,7 +16,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
  */
 final class AttemptLocks {
   private static final CompletableFuture<Boolean> TRUE = CompletableFuture.completedFuture(true);
+
+  private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+  private static final int MAX_LOST_STATEMENT_COUNT = 16;
 
   /** Each request is a round trip, which a batch of statements would not otherwise make. */
   private static final int MAX_WRITE_LOCK_REQUEST_COUNT = 32;
@@ -47,16 +51,8 @@ final class AttemptLocks {
 
   private int writeLockRequestCount;
 
-  /** Whether the last write was outside a block. */
-  private boolean areWriteLocksOptional;
-
   private boolean hasRequestedLocks;
   private boolean hasRequestedRelationLocks;
-  private boolean hasLocksBeforeSavepoint;
-  private boolean hasKeptLocksAtDeadlock;
-
-  /** Whether {@link ContentionPolicy} has added a key that no statement had locked. */
-  private boolean hasUnrequestedLocks;
 
   /** When the locks of an idle client yield, if they do. Read by the origin's event loop. */
   private volatile OptionalLong yieldNanos = OptionalLong.empty();
@@ -78,15 +74,14 @@ final class AttemptLocks {
     return lockKeys(sortKeys(keys), shouldWait, LockKind.EXPLICIT);
   }
 
-  /** See {@link Transaction#lockForWrite} and {@link Transaction#lockForImplicitWrite}. */
-  CompletableFuture<Boolean> lockForWrite(List<byte[]> keys, boolean isOptional) {
-    areWriteLocksOptional = isOptional;
+  /** See {@link Transaction#lockForWrite}. */
+  CompletableFuture<Boolean> lockForWrite(List<byte[]> keys) {
     if (!tryCountWriteLockRequest(keys)) {
       // Once its writes are staged, the whole statement would have to run again.
       return refresher.awaitPrefetchedReadIndex();
     }
     if (refresher.isSnapshotStrict() || refresher.hasPrefetchedReadIndex()) {
-      return lockWrittenKeys(sortKeys(keys), refresher::awaitPrefetchedReadIndex);
+      return lockKeys(sortKeys(keys), true, LockKind.WRITE);
     }
     postponedKeys.addAll(sortKeys(keys));
     return TRUE;
@@ -134,29 +129,7 @@ final class AttemptLocks {
     postponedKeys.clear();
     requestedPostponedCount = 0;
     refresher.prefetchReadIndex();
-    return lockWrittenKeys(keys, () -> TRUE);
-  }
-
-  /** {@code onOmitted} gives the result if the sequencer refuses even the first optional keys. */
-  private CompletableFuture<Boolean> lockWrittenKeys(
-      List<byte[]> keys, Supplier<CompletableFuture<Boolean>> onOmitted) {
-    if (!areWriteLocksOptional) {
-      return lockKeys(keys, true, LockKind.IMPLICIT);
-    }
-    int keyLockCount = remote.getKeyLockCount();
-    return lockKeys(keys, true, LockKind.OPTIONAL)
-        .exceptionallyCompose(
-            failure -> {
-              if (!Attempt.hasReason(failure, Reason.LIMIT_EXCEEDED)) {
-                return CompletableFuture.failedFuture(failure);
-              }
-              // The refused keys would otherwise count toward the origin's memory.
-              remote.unlockKeysAfter(keyLockCount);
-              int allowanceCount = Operation.Lock.OPTIONAL_KEY_ALLOWANCE_COUNT;
-              return keys.size() > allowanceCount
-                  ? lockWrittenKeys(keys.subList(0, allowanceCount), onOmitted)
-                  : onOmitted.get();
-            });
+    return lockKeys(keys, true, LockKind.WRITE);
   }
 
   private CompletableFuture<Boolean> lockKeys(
@@ -170,35 +143,7 @@ final class AttemptLocks {
           List.copyOf(postponedKeys.subList(requestedPostponedCount, postponedKeys.size()));
       requestedPostponedCount = postponedKeys.size();
     }
-    boolean shouldKeepLocks = shouldKeepLocksAtDeadlock();
-    return remote
-        .lock(keys, shouldWait, attempt.getSnapshotPosition(), earlierKeys, kind, shouldKeepLocks)
-        .whenComplete(
-            (_, failure) -> {
-              if (shouldKeepLocks
-                  && failure != null
-                  && Attempt.hasReason(failure, Reason.DEADLOCK)) {
-                hasKeptLocksAtDeadlock = true;
-              }
-            });
-  }
-
-  /** See {@link Transaction#keepLocksAtDeadlock}. */
-  void keepLocksAtDeadlock() {
-    hasLocksBeforeSavepoint |= remote.getKeyLockCount() > 0;
-  }
-
-  /**
-   * A client that retries from its savepoint would repeat the deadlock without end, if the cycle
-   * included a lock that it did not request or that no rollback releases. The other transactions in
-   * the cycle can hold such locks too, so only the first deadlock keeps the locks.
-   */
-  private boolean shouldKeepLocksAtDeadlock() {
-    return hasLocksBeforeSavepoint
-        && !hasKeptLocksAtDeadlock
-        && !hasUnrequestedLocks
-        && !contention.shouldLockEverything()
-        && remote.getLockedRelationIds().isEmpty();
+    return remote.lock(keys, shouldWait, attempt.getSnapshotPosition(), earlierKeys, kind);
   }
 
   CompletableFuture<Transaction.Selection> lockAvailable(
@@ -209,39 +154,55 @@ final class AttemptLocks {
   }
 
   CompletableFuture<Void> lockRelations(Set<Long> requestedIds) {
+    return requestRelationLocks(requestedIds).thenCompose(_ -> refresher.refreshAfterLocks());
+  }
+
+  private CompletableFuture<Void> requestRelationLocks(Set<Long> requestedIds) {
     Set<Long> relationIds = new HashSet<>(remote.getLockedRelationIds());
     relationIds.addAll(requestedIds);
-    relationIds.addAll(contention.chooseRelationsToLock());
     // A retry requests its inherited locks again: a failover or a yield may have released them.
     if (relationIds.isEmpty()
         || (hasRequestedRelationLocks && relationIds.equals(remote.getLockedRelationIds()))) {
-      return CompletableFuture.completedFuture(null);
+      return DONE;
     }
     hasRequestedRelationLocks = true;
     attempt.lifecycle().limitDuration();
     attempt.writes().setLockedRelationIds(relationIds);
-    return remote
-        .lockRelations(relationIds, attempt.getSnapshotPosition())
-        .thenCompose(_ -> refresher.refreshAfterLocks());
+    return remote.lockRelations(relationIds);
   }
 
-  /** See {@link Transaction#lockContendedReads}. */
-  CompletableFuture<Boolean> lockContendedReads(long statementId, int firstReadIndex) {
-    List<KeyRange> ranges = attempt.reads().getPassedRanges(firstReadIndex);
-    if (ranges.isEmpty()) {
+  /** See {@link Transaction#lockLostAccesses}. */
+  CompletableFuture<Void> lockLostAccesses(long statementId) {
+    LostAttempts lost = contention.recognizeRetry(statementId).orElse(null);
+    if (lost == null && (hasRequestedRelationLocks || remote.getLockedRelationIds().isEmpty())) {
+      return DONE;
+    }
+    attempt.lifecycle().limitDuration();
+    return requestRelationLocks(lost == null ? Set.of() : lost.getRelationIdsToLock())
+        .thenCompose(
+            _ ->
+                lost == null || lost.listReadsToLock().isEmpty()
+                    ? DONE
+                    : remote.lockAccesses(lost.listReadsToLock(), lost.writes()))
+        .thenCompose(
+            _ ->
+                isReader()
+                    ? keepSnapshotIfEarlierReadsChanged(attempt.reads().getReadCount())
+                        .thenAccept(_ -> {})
+                    : refresher.refreshAfterLocks());
+  }
+
+  /** See {@link Transaction#lockHotRows}. */
+  CompletableFuture<Boolean> lockHotRows(long statementId, int firstReadIndex) {
+    List<byte[]> keys =
+        contention.chooseKeysToLock(statementId, attempt.reads().getPassedRanges(firstReadIndex));
+    if (keys.isEmpty()) {
       return TRUE;
     }
-    List<byte[]> keys = contention.chooseKeysToLock(statementId, ranges);
-    hasUnrequestedLocks |= keys.stream().anyMatch(remote::needsLockRequest);
-    return (keys.isEmpty() ? TRUE : lockKeys(sortKeys(keys), true, LockKind.IMPLICIT))
+    return lockKeys(keys, true, LockKind.SPECULATIVE)
         .thenCompose(
             isCurrent ->
-                isCurrent && contention.shouldLockEverything()
-                    ? protectReads(firstReadIndex)
-                    : CompletableFuture.completedFuture(isCurrent))
-        .thenCompose(
-            isCurrent ->
-                isCurrent || hasWritesOrRequestedLocks() || !refresher.isSnapshotStrict()
+                isCurrent || !isReader()
                     ? CompletableFuture.completedFuture(isCurrent)
                     : keepSnapshotIfEarlierReadsChanged(firstReadIndex))
         .exceptionallyCompose(
@@ -251,11 +212,38 @@ final class AttemptLocks {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  void setIdle(Optional<Duration> configuredTimeout) {
-    if (refresher.isSnapshotStrict()) {
-      // Results are withheld until the snapshot is strict.
-      remote.markResultsSent();
+  /** Reports the attempt to the contention policy. Called once, before its writes are closed. */
+  void endAttempt(long statementId, boolean hasCommittedWrites) {
+    WriteSet writes = attempt.writes();
+    TransactionException conflict = attempt.conflict().get();
+    if (conflict == null) {
+      contention.endAttempt(
+          hasCommittedWrites, key -> writes.hasStages() || writes.findMutation(key, null) != null);
+      return;
     }
+    Set<Long> statementIds =
+        LongStream.concat(
+                attempt.reads().getStatementIds().limit(MAX_LOST_STATEMENT_COUNT),
+                LongStream.of(statementId))
+            .boxed()
+            .collect(Collectors.toSet());
+    if (writes.hasStages()) {
+      contention.recordStaging(statementId);
+      contention.recordLoss(
+          new LostAttempts.Loss(
+              statementIds, List.of(), List.of(), writes.findAccessedRelationIds(), true));
+    } else if (conflict.findRelationId().isPresent()) {
+      contention.recordLoss(
+          new LostAttempts.Loss(
+              statementIds,
+              attempt.reads().getPassedRanges(0),
+              refresher.listLockedOrWrittenKeys(LostAttempts.MAX_WRITE_COUNT),
+              Set.of(conflict.findRelationId().getAsLong()),
+              writes.countWrites(null) > LostAttempts.MAX_WRITE_COUNT));
+    }
+  }
+
+  void setIdle(Optional<Duration> configuredTimeout) {
     long nowNanos = attempt.services().context().getNowNanos();
     Optional<Duration> timeout =
         contention.chooseIdleTimeout(hasWritesOrRequestedLocks(), configuredTimeout);
@@ -298,11 +286,9 @@ final class AttemptLocks {
     return hasRequestedLocks || !attempt.writes().isEmpty();
   }
 
-  private CompletableFuture<Boolean> protectReads(int firstReadIndex) {
-    attempt.lifecycle().limitDuration();
-    var plan = new CommitPlan(attempt.getSnapshot());
-    attempt.reads().addTo(plan, firstReadIndex);
-    return remote.protectReads(plan.buildFootprint());
+  /** Returns whether it has only read so far, and its client may have the results. */
+  private boolean isReader() {
+    return refresher.isSnapshotStrict() && !hasWritesOrRequestedLocks();
   }
 
   /**

@@ -2,6 +2,7 @@ package io.turnstile.transaction.attempt;
 
 import io.turnstile.sequencer.protocol.KeyHashes;
 import io.turnstile.sequencer.protocol.LockEpoch;
+import io.turnstile.sequencer.protocol.LockKind;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Optional;
@@ -9,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The origin's record of one transaction's locks on keys. One thread uses it at a time. */
 final class KeyLocks {
-  /** The keys that it has asked for, in that order, and whether each is known to be locked. */
-  private final LinkedHashMap<Long, Boolean> isLockedByHash = new LinkedHashMap<>();
+  /** The keys that it has asked for, in that order, and how each is known to be locked. */
+  private final LinkedHashMap<Long, Optional<LockKind>> kindsByHash = new LinkedHashMap<>();
 
   /** The epoch in which the keys that are known to be locked were granted. */
   private @Nullable LockEpoch epoch;
@@ -22,15 +23,19 @@ final class KeyLocks {
   private int firstExplicitIndex;
 
   int getCount() {
-    return isLockedByHash.size();
+    return kindsByHash.size();
   }
 
-  boolean isLocked(long hash) {
-    return isLockedByHash.getOrDefault(hash, false);
+  /** The sequencer can omit or revoke any other kind, so only an explicit lock serves as one. */
+  boolean isLocked(long hash, LockKind kind) {
+    return kindsByHash
+        .getOrDefault(hash, Optional.empty())
+        .filter(held -> held == LockKind.EXPLICIT || kind != LockKind.EXPLICIT)
+        .isPresent();
   }
 
   boolean wasRequested(long hash) {
-    return isLockedByHash.containsKey(hash);
+    return kindsByHash.containsKey(hash);
   }
 
   Optional<LockEpoch> findEpoch() {
@@ -43,15 +48,15 @@ final class KeyLocks {
   }
 
   void addRequested(long[] hashes) {
-    Arrays.stream(hashes).forEach(hash -> isLockedByHash.putIfAbsent(hash, false));
+    Arrays.stream(hashes).forEach(hash -> kindsByHash.putIfAbsent(hash, Optional.empty()));
   }
 
-  void addGranted(long[] hashes, LockEpoch grantEpoch) {
+  void addGranted(long[] hashes, LockKind kind, LockEpoch grantEpoch) {
     if (!grantEpoch.equals(epoch)) {
       forgetGrants();
       epoch = grantEpoch;
     }
-    Arrays.stream(hashes).forEach(hash -> isLockedByHash.put(hash, true));
+    Arrays.stream(hashes).forEach(hash -> kindsByHash.put(hash, Optional.of(kind)));
   }
 
   /** Declares explicit locks from {@code index} on, which were granted in {@code grantEpoch}. */
@@ -68,13 +73,13 @@ final class KeyLocks {
 
   /** Makes later requests ask again for the locks that may have been lost. */
   void forgetGrants() {
-    isLockedByHash.replaceAll((_, _) -> false);
+    kindsByHash.replaceAll((_, _) -> Optional.empty());
   }
 
   /** Removes and returns the keys from {@code index} on, which is less than {@link #getCount}. */
   KeyHashes removeFrom(int index) {
     long[] hashes = new long[getCount() - index];
-    Arrays.setAll(hashes, _ -> isLockedByHash.pollLastEntry().getKey());
+    Arrays.setAll(hashes, _ -> kindsByHash.pollLastEntry().getKey());
     if (index <= firstExplicitIndex) {
       clearRequiredEpoch();
     }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +76,16 @@ public final class OriginTransaction implements Transaction {
       lifecycle.limitDuration();
     }
     var contention = new ContentionPolicy(services.contendedStatements(), history.conflicts());
-    attempt = new Attempt(services, remote, history, contention, lifecycle, reads, writes);
+    attempt =
+        new Attempt(
+            services,
+            remote,
+            history,
+            contention,
+            lifecycle,
+            reads,
+            writes,
+            new AtomicReference<>());
     refresher =
         new SnapshotRefresher(
             attempt,
@@ -151,6 +161,7 @@ public final class OriginTransaction implements Transaction {
     if (!writes.shouldStageStatement(memory)) {
       return DONE;
     }
+    attempt.contention().recordStaging(statementId);
     return runWhileActive(
         () ->
             // A provisional snapshot is valid only for a direct commit.
@@ -215,11 +226,6 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
-  public void keepLocksAtDeadlock() {
-    locks.keepLocksAtDeadlock();
-  }
-
-  @Override
   public CompletableFuture<Void> restartFrom(Savepoint savepoint) {
     return runWhileActive(
         () -> {
@@ -246,12 +252,7 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public CompletableFuture<Boolean> lockForWrite(List<byte[]> keys) {
-    return runWhileActive(() -> locks.lockForWrite(keys, false));
-  }
-
-  @Override
-  public CompletableFuture<Boolean> lockForImplicitWrite(List<byte[]> keys) {
-    return runWhileActive(() -> locks.lockForWrite(keys, true));
+    return runWhileActive(() -> locks.lockForWrite(keys));
   }
 
   @Override
@@ -284,20 +285,26 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
-  public boolean shouldLockReads() {
-    return attempt.contention().shouldLockReads(statementId);
+  public CompletableFuture<Void> lockLostAccesses() {
+    return freshness instanceof Freshness.Fixed
+        ? DONE
+        : runWhileActive(() -> locks.lockLostAccesses(statementId));
   }
 
   @Override
-  public boolean isStarving() {
-    return attempt.contention().shouldLockEverything();
+  public boolean isRetry() {
+    return attempt.contention().isRetry();
   }
 
   @Override
-  public CompletableFuture<Boolean> lockContendedReads(Savepoint statementStart) {
+  public boolean hasHotRows() {
+    return attempt.contention().hasHotRows(statementId);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> lockHotRows(Savepoint statementStart) {
     return runWhileActive(
-        () ->
-            locks.lockContendedReads(statementId, ((WriteSet.Mark) statementStart).getReadCount()));
+        () -> locks.lockHotRows(statementId, ((WriteSet.Mark) statementStart).getReadCount()));
   }
 
   @Override
@@ -472,11 +479,7 @@ public final class OriginTransaction implements Transaction {
   }
 
   private void releaseResources() {
-    attempt
-        .contention()
-        .endAttempt(
-            committer.hasCommittedWrites(),
-            key -> writes.hasStages() || writes.findMutation(key, null) != null);
+    locks.endAttempt(statementId, committer.hasCommittedWrites());
     writes.close();
     memory.close();
     origin.removeTransaction(remote.getId(), this);

@@ -21,6 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -119,7 +120,7 @@ public final class ReadSet {
 
     @Override
     public void addTo(CommitPlan plan) {
-      plan.addPointRead(key, keyHash);
+      plan.addPointRead(key, KeyHashes.toExistenceHash(keyHash));
     }
   }
 
@@ -313,6 +314,10 @@ public final class ReadSet {
     }
   }
 
+  LongStream getStatementIds() {
+    return statementStarts.stream().mapToLong(StatementStart::statementId);
+  }
+
   /** Returns the statement that first read {@code key}, if any did. */
   OptionalLong findReadingStatement(byte[] key) {
     for (int i = 0; i < reads.size(); i++) {
@@ -333,9 +338,10 @@ public final class ReadSet {
         && !(read instanceof RangeRead scan && scan.filter != null);
   }
 
-  /** Returns the keys of the reads from {@code fromIndex} on. */
+  /** Returns the keys whose values the reads from {@code fromIndex} on depend on. */
   List<KeyRange> getPassedRanges(int fromIndex) {
     return getReadsFrom(fromIndex).stream()
+        .filter(read -> !(read instanceof ExistenceRead))
         .map(Read::getPassedRange)
         .filter(Objects::nonNull)
         .toList();
@@ -507,20 +513,8 @@ public final class ReadSet {
         .toList();
   }
 
-  void addTo(CommitPlan plan, int fromIndex) {
-    getReadsFrom(fromIndex).forEach(read -> read.addTo(plan));
-  }
-
-  /** The sequencer cannot validate these alone, because it takes an update for a change. */
-  List<Read> listExistenceReads() {
-    return reads.stream().filter(ExistenceRead.class::isInstance).toList();
-  }
-
-  /** Adds all reads but those of {@link #listExistenceReads}. */
-  void addValueReadsTo(CommitPlan plan) {
-    reads.stream()
-        .filter(read -> !(read instanceof ExistenceRead))
-        .forEach(read -> read.addTo(plan));
+  void addTo(CommitPlan plan) {
+    reads.forEach(read -> read.addTo(plan));
   }
 
   private List<Read> getReadsFrom(int index) {

@@ -6,6 +6,7 @@ import io.turnstile.log.Mutation;
 import io.turnstile.runtime.Registration;
 import io.turnstile.sequencer.protocol.KeyHashes;
 import io.turnstile.sequencer.protocol.LockEpoch;
+import io.turnstile.sequencer.protocol.LockKind;
 import io.turnstile.sequencer.protocol.Operation;
 import io.turnstile.sequencer.protocol.Operation.LockPolicy;
 import io.turnstile.sequencer.protocol.Outcome;
@@ -36,20 +37,11 @@ import org.jspecify.annotations.Nullable;
  * #release}.
  */
 public final class RemoteTransaction {
-  /** Why keys are locked. */
-  enum LockKind {
-    /** The client asked for the locks, so the attempt commits only if it has never lost them. */
-    EXPLICIT,
-    /** The locks only prevent conflicts. */
-    IMPLICIT,
-    /** Like {@link #IMPLICIT}; see {@link Operation.Lock#isOptional}. */
-    OPTIONAL
-  }
-
   /** A canceled operation may not have begun to wait yet, so the request is repeated. */
   private static final Duration CANCELLATION_INTERVAL = Duration.ofMillis(50);
 
   private static final int HEAP_BYTES_PER_LOCK = 80;
+  private static final int REFUSAL_COUNT_TO_LOCK_READS = 3;
 
   private final CommitClient client;
   private final OriginContext context;
@@ -62,12 +54,15 @@ public final class RemoteTransaction {
   /** Keys that the sequencer has reported as changed, so that any lock on them was lost. */
   private final Set<Long> changedHashes = new HashSet<>();
 
+  /** Others' writes there wait for this transaction, so only an explicit lock needs a request. */
+  private List<KeyRange> lockedRanges = List.of();
+
   private long sessionCount;
   private Set<Long> lockedRelationIds = Set.of();
   private Optional<Duration> lockTimeout = Optional.empty();
   private long requiredPosition;
-  private boolean wasProtectionStale;
-  private volatile boolean hasSentResults;
+  private boolean wasRetried;
+  private int refusalCount;
   private List<ForwardedValue> forwardedValues = List.of();
   private @Nullable ReadFootprint lastSubmittedReads;
   private volatile boolean hasSequencerState;
@@ -121,9 +116,8 @@ public final class RemoteTransaction {
     return hasSequencerState;
   }
 
-  /** Makes later requests report that a deadlock would reach the client. */
-  void markResultsSent() {
-    hasSentResults = true;
+  boolean wasRetried() {
+    return wasRetried;
   }
 
   void setLockTimeout(Optional<Duration> timeout) {
@@ -139,14 +133,17 @@ public final class RemoteTransaction {
       boolean shouldWait,
       long snapshotPosition,
       List<byte[]> postponedKeys,
-      LockKind kind,
-      boolean shouldKeepLocksAtDeadlock) {
+      LockKind kind) {
     if (hasYielded || sessionCount != context.statistics().getSessionCount()) {
       forgetLocks();
     }
     long[] hashes =
-        keys.stream().filter(this::needsLockRequest).mapToLong(KeyHashes::hashKey).toArray();
-    List<byte[]> earlierKeys = postponedKeys.stream().filter(this::needsLockRequest).toList();
+        keys.stream()
+            .filter(key -> needsLockRequest(key, kind))
+            .mapToLong(KeyHashes::hashKey)
+            .toArray();
+    List<byte[]> earlierKeys =
+        postponedKeys.stream().filter(key -> needsLockRequest(key, LockKind.SPECULATIVE)).toList();
     changedHashes.clear();
     // The keys that need no request were granted earlier.
     Optional<LockEpoch> earlierEpoch =
@@ -169,12 +166,10 @@ public final class RemoteTransaction {
                 new KeyHashes(hashes),
                 shouldWait,
                 KeyHashes.ofKeys(earlierKeys),
-                kind == LockKind.OPTIONAL,
-                hasSentResults,
-                shouldKeepLocksAtDeadlock))
+                kind))
         .thenApply(
             grant -> {
-              keyLocks.addGranted(hashes, grant.epoch());
+              keyLocks.addGranted(hashes, kind, grant.epoch());
               requireAtLeast(grant.position());
               if (kind == LockKind.EXPLICIT) {
                 keyLocks.requireEpoch(earlierEpoch.orElse(grant.epoch()), firstIndex);
@@ -217,9 +212,7 @@ public final class RemoteTransaction {
                             remainingKeys,
                             true,
                             KeyHashes.NONE,
-                            lock.isOptional(),
-                            hasSentResults,
-                            lock.shouldKeepLocksAtDeadlock()),
+                            lock.kind()),
                         Optional.of(firstEpoch.orElse(grant.epoch())),
                         result);
                   } else {
@@ -239,17 +232,24 @@ public final class RemoteTransaction {
     return Arrays.stream(hashes).anyMatch(keyLocks::wasRequested) ? 0 : getKeyLockCount();
   }
 
-  boolean needsLockRequest(byte[] key) {
+  private boolean needsLockRequest(byte[] key, LockKind kind) {
     long hash = KeyHashes.hashKey(key);
-    return changedHashes.contains(hash)
-        || !(keyLocks.isLocked(hash)
-            || (!lockedRelationIds.isEmpty()
-                && lockedRelationIds.contains(Keys.getRelationId(key))));
+    if (changedHashes.contains(hash)) {
+      return true;
+    }
+    if (keyLocks.isLocked(hash, kind)
+        || (!lockedRelationIds.isEmpty() && lockedRelationIds.contains(Keys.getRelationId(key)))) {
+      return false;
+    }
+    return kind == LockKind.EXPLICIT
+        || lockedRanges.isEmpty()
+        || lockedRanges.stream().noneMatch(range -> range.contains(key));
   }
 
   private void forgetLocks() {
     sessionCount = context.statistics().getSessionCount();
     keyLocks.forgetGrants();
+    lockedRanges = List.of();
   }
 
   /** Returns the number of keys that it has locked or waited for. */
@@ -283,7 +283,7 @@ public final class RemoteTransaction {
               if (hashes.length > 0) {
                 keyLocks.requireEpoch(selected.epoch(), findFirstLockIndex(hashes));
               }
-              keyLocks.addGranted(hashes, selected.epoch());
+              keyLocks.addGranted(hashes, LockKind.EXPLICIT, selected.epoch());
               selected
                   .changedIndexes()
                   .forEach(index -> changedHashes.add(candidates.values()[index]));
@@ -292,59 +292,39 @@ public final class RemoteTransaction {
   }
 
   /**
-   * Queues behind other lockers of these relations, and then protects all their keys. The commit
-   * ignores key locks from then on: their holders may be waiting for this transaction.
+   * Locks all keys of these relations. The commit ignores key locks from then on: their holders may
+   * be waiting for this transaction.
    */
-  CompletableFuture<Void> lockRelations(Set<Long> relationIds, long snapshotPosition) {
+  CompletableFuture<Void> lockRelations(Set<Long> relationIds) {
     List<KeyRange> ranges = relationIds.stream().sorted().map(Keys::getRelationRange).toList();
-    KeyHashes startKeys = KeyHashes.ofKeys(ranges.stream().map(KeyRange::start).toList());
-    return requestLocks(
-            new Operation.Lock(
-                id,
-                snapshotPosition,
-                startKeys,
-                true,
-                KeyHashes.NONE,
-                false,
-                hasSentResults,
-                false))
-        .thenCompose(
-            grant -> {
-              keyLocks.addGranted(KeyHashes.NONE.values(), grant.epoch());
-              lockedRelationIds = relationIds;
-              return submit(
-                  new Operation.ProtectReads(
-                      id, new ReadFootprint(snapshotPosition, KeyHashes.NONE, ranges)));
-            })
-        .thenAccept(this::requirePosition);
+    return lockAccesses(ranges, ranges).thenRun(() -> lockedRelationIds = relationIds);
+  }
+
+  /** See {@link Operation.LockAccesses}. */
+  CompletableFuture<Void> lockAccesses(List<KeyRange> reads, List<KeyRange> writes) {
+    var footprint = new ReadFootprint(0, KeyHashes.NONE, reads);
+    return submit(new Operation.LockAccesses(id, footprint, writes))
+        .thenAccept(this::requirePosition)
+        .thenRun(() -> lockedRanges = reads);
   }
 
   /**
-   * Also protects {@code reads}, and returns false if they should be repeated on a newer snapshot.
+   * Follows a refused {@link #commit} with {@code policy}. After repeated refusals it locks the
+   * submitted reads. They include the hashes of their relations, so publications there wait too.
    */
-  CompletableFuture<Boolean> protectReads(ReadFootprint reads) {
-    return submit(new Operation.ProtectReads(id, reads))
-        .thenApply(
-            outcome -> {
-              // A snapshot older than the window always looks changed, so one restart must suffice.
-              boolean isRepetition = wasProtectionStale;
-              wasProtectionStale =
-                  requirePosition(outcome) > reads.snapshotPosition() && !isRepetition;
-              return !wasProtectionStale;
-            });
-  }
-
-  /** Protects the reads of the last {@link #commit}, which was refused. */
-  CompletableFuture<Void> protectSubmittedReads() {
+  CompletableFuture<Void> recordRefusal(LockPolicy policy) {
+    if (++refusalCount < REFUSAL_COUNT_TO_LOCK_READS
+        || policy == LockPolicy.IGNORE_READ_PROTECTIONS) {
+      return CompletableFuture.completedFuture(null);
+    }
     return submit(
-            new Operation.ProtectReads(
-                id, Objects.requireNonNull(lastSubmittedReads).withoutIncludedPositions()))
+            new Operation.LockAccesses(id, Objects.requireNonNull(lastSubmittedReads), List.of()))
         .thenAccept(this::requirePosition);
   }
 
   /** Waits for others' locks on {@code batch}, and returns false if others hold no lock at all. */
   CompletableFuture<Boolean> awaitStagedKeys(StagedWrites batch) {
-    return submit(new Operation.AwaitStagedKeys(id, batch, hasSentResults))
+    return submit(new Operation.AwaitStagedKeys(id, batch))
         .thenApply(outcome -> !(outcome instanceof Outcome.NoOtherLocks));
   }
 
@@ -375,7 +355,6 @@ public final class RemoteTransaction {
             lastSubmittedReads != null && reads.hasSameKeys(lastSubmittedReads),
             plan.getSnapshot().getAssumedValues(),
             KeyHashes.ofKeys(postponedKeys),
-            hasSentResults,
             requiredLockEpoch,
             lockedRelationIds.isEmpty() ? stagedWrites : StagedWrites.NONE,
             plan.getRowChanges());
@@ -432,6 +411,7 @@ public final class RemoteTransaction {
   /** Keeps the locks for a new attempt, which has not asked for them yet. */
   void startRetry() {
     keyLocks.clearRequiredEpoch();
+    wasRetried = true;
   }
 
   /**
@@ -450,7 +430,7 @@ public final class RemoteTransaction {
                 forgetLocks();
               }
               LockEpoch epoch = ((Outcome.Locked) outcome).epoch();
-              keyLocks.addGranted(KeyHashes.NONE.values(), epoch);
+              keyLocks.addGranted(KeyHashes.NONE.values(), LockKind.EXPLICIT, epoch);
               if (!findRequiredLockEpoch().orElse(epoch).equals(epoch)) {
                 throw createLossConflict();
               }
@@ -460,7 +440,7 @@ public final class RemoteTransaction {
   private static TransactionException createLossConflict() {
     return new TransactionException(
         Reason.CONFLICT,
-        "could not serialize access: the transaction lost its row locks after a failover, a deadlock,"
+        "could not serialize access: the transaction lost its row locks after a failover,"
             + " a stall of its node or turnstile.idle_lock_timeout");
   }
 
@@ -491,9 +471,8 @@ public final class RemoteTransaction {
     return client.pingSequencer();
   }
 
-  private long requirePosition(Outcome outcome) {
+  private void requirePosition(Outcome outcome) {
     requireAtLeast(((Outcome.Success) outcome).position());
-    return requiredPosition;
   }
 
   private CompletableFuture<Outcome> submit(Operation operation) {
@@ -541,8 +520,6 @@ public final class RemoteTransaction {
   private Outcome throwIfLockFailed(Outcome outcome) {
 
     if (outcome instanceof Outcome.Deadlock) {
-      forgetLocks();
-      lockedRelationIds = Set.of();
       throw new TransactionException(Reason.DEADLOCK, "deadlock detected");
     }
     if (outcome instanceof Outcome.LocksLost) {

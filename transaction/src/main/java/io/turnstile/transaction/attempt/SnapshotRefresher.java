@@ -29,9 +29,6 @@ final class SnapshotRefresher {
   /** A shorter comparison leaves a snapshot about as recent as a round trip does. */
   private static final Duration LONG_COMPARISON_DURATION = Duration.ofMillis(100);
 
-  /** More would make a long comparison, so the sequencer validates them like other reads. */
-  private static final int MAX_REPEATED_EXISTENCE_READ_COUNT = 4096;
-
   private final Attempt attempt;
   private final Supplier<CompletableFuture<Long>> readIndexes;
   private final OriginContext context;
@@ -81,6 +78,14 @@ final class SnapshotRefresher {
   void addLockedKeys(List<byte[]> keys) {
     lockedKeys.addAll(
         keys.subList(0, Math.min(keys.size(), MAX_EXAMINED_KEY_COUNT - lockedKeys.size())));
+  }
+
+  /** Returns the first locked keys, and the first {@code maxWriteCount} written ones. */
+  List<byte[]> listLockedOrWrittenKeys(int maxWriteCount) {
+    Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+    keys.addAll(lockedKeys);
+    keys.addAll(writes.getFirstWrittenKeys(maxWriteCount));
+    return List.copyOf(keys);
   }
 
   boolean hasPrefetchedReadIndex() {
@@ -219,7 +224,7 @@ final class SnapshotRefresher {
 
   /**
    * Moves to a snapshot at or after {@code position} if the sequencer then confirms that no write
-   * since the current snapshot has touched the reads. Only a few existence reads are repeated.
+   * since the current snapshot has touched the reads.
    */
   private CompletableFuture<Boolean> tryMoveWithoutComparison(
       RemoteTransaction validator, long position) {
@@ -238,7 +243,7 @@ final class SnapshotRefresher {
                         isValid ->
                             isValid
                                 ? compareReads(
-                                    listRepeatedReads(),
+                                    List.of(),
                                     CompletableFuture.completedFuture(snapshot),
                                     this::moveToSnapshot)
                                 : CompletableFuture.completedFuture(false)),
@@ -248,18 +253,9 @@ final class SnapshotRefresher {
   private CompletableFuture<Boolean> validateReads(RemoteTransaction validator) {
     attempt.checkReadSetIsComplete();
     var plan = new CommitPlan(attempt.getSnapshot());
-    if (listRepeatedReads().isEmpty()) {
-      reads.addTo(plan, 0);
-    } else {
-      reads.addValueReadsTo(plan);
-    }
+    reads.addTo(plan);
     return makeCancelable(validator.commitWithoutLocks(plan), _ -> {})
         .thenApply(OptionalLong::isPresent);
-  }
-
-  private List<ReadSet.Read> listRepeatedReads() {
-    List<ReadSet.Read> existenceReads = reads.listExistenceReads();
-    return existenceReads.size() <= MAX_REPEATED_EXISTENCE_READ_COUNT ? existenceReads : List.of();
   }
 
   private void closeIfUnused(Snapshot snapshot) {
@@ -370,10 +366,7 @@ final class SnapshotRefresher {
   }
 
   private void recordLostRows(Snapshot newSnapshot) {
-    Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-    keys.addAll(lockedKeys);
-    keys.addAll(writes.getFirstWrittenKeys(MAX_EXAMINED_KEY_COUNT));
-    for (byte[] key : keys) {
+    for (byte[] key : listLockedOrWrittenKeys(MAX_EXAMINED_KEY_COUNT)) {
       if (!Arrays.equals(attempt.getSnapshot().get(key), newSnapshot.get(key))) {
         reads
             .findReadingStatement(key)

@@ -6,6 +6,7 @@ import io.turnstile.log.Mutation;
 import io.turnstile.sequencer.protocol.Operation;
 import io.turnstile.sequencer.protocol.Outcome;
 import io.turnstile.sequencer.protocol.ReadFootprint;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +104,8 @@ final class PendingOperation {
       case Operation.Commit commit ->
           estimateFootprintBytes(commit.reads()) + commit.stagedWrites().countBytes();
       case Operation.AwaitStagedKeys batch -> batch.stagedWrites().countBytes();
-      case Operation.ProtectReads protect -> estimateFootprintBytes(protect.reads());
+      case Operation.LockAccesses lock ->
+          estimateFootprintBytes(lock.reads()) + countRangeBytes(lock.writes());
       case Operation.Lock lock ->
           (long) Long.BYTES * (lock.keys().values().length + lock.postponedLocks().values().length);
       case Operation.Unlock unlock -> (long) Long.BYTES * unlock.keys().values().length;
@@ -113,8 +115,12 @@ final class PendingOperation {
   }
 
   private static long estimateFootprintBytes(ReadFootprint reads) {
-    long sizeBytes = (long) Long.BYTES * reads.points().values().length;
-    for (KeyRange range : reads.ranges()) {
+    return (long) Long.BYTES * reads.points().values().length + countRangeBytes(reads.ranges());
+  }
+
+  private static long countRangeBytes(List<KeyRange> ranges) {
+    long sizeBytes = 0;
+    for (KeyRange range : ranges) {
       sizeBytes += range.start().length + range.end().length;
     }
     return sizeBytes;

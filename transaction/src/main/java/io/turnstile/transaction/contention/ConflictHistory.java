@@ -1,14 +1,11 @@
 package io.turnstile.transaction.contention;
 
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.LongPredicate;
 
 /** The conflicts that one client has lost in a row. Thread-safe. */
 public final class ConflictHistory {
   private final LongPredicate isLockable;
-  private final Set<Long> stagedRelationIds = new TreeSet<>();
-  private volatile int conflictCount;
+  private volatile LostAttempts lostAttempts = LostAttempts.NONE;
 
   /**
    * {@code isLockable} is false for a relation ID whose writers a transaction itself may wait for.
@@ -17,22 +14,15 @@ public final class ConflictHistory {
     this.isLockable = isLockable;
   }
 
-  int getConflictCount() {
-    return conflictCount;
+  LongPredicate getLockablePredicate() {
+    return isLockable;
   }
 
-  /** Returns the relations that the lost attempts accessed, if they had staged writes. */
-  synchronized Set<Long> getStagedRelationIds() {
-    return Set.copyOf(stagedRelationIds);
+  LostAttempts getLostAttempts() {
+    return lostAttempts;
   }
 
-  synchronized void addConflict(Set<Long> relationIds) {
-    conflictCount++;
-    relationIds.stream().filter(isLockable::test).forEach(stagedRelationIds::add);
-  }
-
-  synchronized void clear() {
-    conflictCount = 0;
-    stagedRelationIds.clear();
+  void setLostAttempts(LostAttempts attempts) {
+    lostAttempts = attempts;
   }
 }

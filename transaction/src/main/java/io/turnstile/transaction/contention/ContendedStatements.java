@@ -28,6 +28,8 @@ public final class ContendedStatements {
   /** A row whose readers usually go on to write it, and have lost conflicts on it. */
   private record HotRow(int score, long lastWriteNanos) {}
 
+  private record StagedLoss(LostAttempts attempts, long timeNanos) {}
+
   private final Clock clock;
 
   /** Changed only under {@code this}. No inner map is empty. */
@@ -35,6 +37,9 @@ public final class ContendedStatements {
       new ConcurrentHashMap<>();
 
   private int hotRowCount;
+
+  /** By the statement that began to stage, for a retry on another connection. */
+  private final Map<Long, StagedLoss> stagedLosses = new ConcurrentHashMap<>();
 
   public ContendedStatements(Clock clock) {
     this.clock = clock;
@@ -44,14 +49,24 @@ public final class ContendedStatements {
     return !hotRowsByStatement.isEmpty() && hotRowsByStatement.containsKey(statementId);
   }
 
-  /** Forgets the rows that their readers have not written for a minute. */
+  /** Forgets the rows that their readers have not written for a minute, and older losses. */
   public synchronized void removeExpiredRows() {
     long oldestNanos = clock.getMonotonicNanos() - LIFETIME_NANOS;
     hotRowsByStatement
         .values()
         .forEach(rows -> rows.values().removeIf(row -> row.lastWriteNanos() - oldestNanos < 0));
     hotRowsByStatement.values().removeIf(Map::isEmpty);
+    stagedLosses.values().removeIf(loss -> loss.timeNanos() - oldestNanos < 0);
     hotRowCount = hotRowsByStatement.values().stream().mapToInt(Map::size).sum();
+  }
+
+  void addStagedLoss(long statementId, LostAttempts attempts) {
+    stagedLosses.put(statementId, new StagedLoss(attempts, clock.getMonotonicNanos()));
+  }
+
+  LostAttempts removeStagedLoss(long statementId) {
+    StagedLoss loss = stagedLosses.isEmpty() ? null : stagedLosses.remove(statementId);
+    return loss == null ? LostAttempts.NONE : loss.attempts();
   }
 
   Set<byte[]> findHotKeys(long statementId, KeyRange range) {

@@ -7,66 +7,64 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
- * Decides which locks one attempt takes without being asked. There is one rule: an attempt locks
- * what earlier attempts lost, before its client sees a result that depends on it. It has two
- * scopes.
+ * Decides which locks one attempt takes without being asked. There is one rule: it locks what
+ * earlier attempts lost, before its client sees a result that depends on it. A client's retry locks
+ * the {@link LostAttempts} before its first statement. Any transaction locks a row that the same
+ * statement keeps losing on this node.
  *
- * <ul>
- *   <li>Rows. A refused commit queues for the rows that it lost, for its retry; and a statement
- *       whose transactions lost a row on this node locks that row when it reads it.
- *   <li>Everything. After three losses in a row, a client's attempt makes the writers of all that
- *       it reads wait. If that is too much to list, it locks whole relations.
- * </ul>
- *
- * <p>Locks never decide an outcome, so a wrong guess costs only time. See journal/contention.md.
+ * <p>Locks never decide an outcome, so a wrong guess costs only time. See journal/retry-locks.md.
  * Thread-safe, because any thread can end an attempt.
  */
 public final class ContentionPolicy {
-  private static final int LOSS_COUNT_TO_LOCK_EVERYTHING = 3;
-
   /** For a client that has only read so far, and may never write. */
   private static final Duration READER_IDLE_TIMEOUT = Duration.ofMillis(250);
 
   private final ContendedStatements statements;
   private final ConflictHistory conflicts;
-  private final int earlierLossCount;
   private final Map<byte[], Long> statementIdsByLockedKey = new TreeMap<>(Arrays::compareUnsigned);
-  private Set<Long> stagedRelationIds = Set.of();
-  private int refusalCount;
-  private boolean hasConflict;
-  private boolean hasLockedEverything;
+  private volatile boolean isRetry;
+  private OptionalLong stagingStatementId = OptionalLong.empty();
   private boolean shouldIgnoreReadProtections;
 
   public ContentionPolicy(ContendedStatements statements, ConflictHistory conflicts) {
     this.statements = statements;
     this.conflicts = conflicts;
-    earlierLossCount = conflicts.getConflictCount();
   }
 
-  /** Returns the relations to lock before the first read; usually none. */
-  public synchronized Set<Long> chooseRelationsToLock() {
-    Set<Long> relationIds = shouldLockEverything() ? conflicts.getStagedRelationIds() : Set.of();
-    hasLockedEverything |= !relationIds.isEmpty();
-    return relationIds;
+  /** Returns what to lock before the statement, at most once; usually nothing. */
+  public Optional<LostAttempts> recognizeRetry(long statementId) {
+    if (isRetry) {
+      return Optional.empty();
+    }
+    LostAttempts staged = statements.removeStagedLoss(statementId);
+    if (staged.count() > conflicts.getLostAttempts().count()) {
+      conflicts.setLostAttempts(staged);
+    }
+    LostAttempts attempts = conflicts.getLostAttempts();
+    if (attempts.count() == 0 || !attempts.isRetriedBy(statementId)) {
+      return Optional.empty();
+    }
+    isRetry = true;
+    return Optional.of(attempts);
   }
 
-  public boolean shouldLockEverything() {
-    return earlierLossCount >= LOSS_COUNT_TO_LOCK_EVERYTHING;
+  public boolean isRetry() {
+    return isRetry;
   }
 
-  public boolean shouldLockReads(long statementId) {
-    return shouldLockEverything() || statements.hasHotRows(statementId);
+  public boolean hasHotRows(long statementId) {
+    return statements.hasHotRows(statementId);
   }
 
   /** Returns the keys to lock now that the statement has read {@code ranges}. */
   public synchronized List<byte[]> chooseKeysToLock(long statementId, List<KeyRange> ranges) {
-    hasLockedEverything |= shouldLockEverything() && !ranges.isEmpty();
     Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
     ranges.forEach(range -> keys.addAll(statements.findHotKeys(statementId, range)));
     keys.forEach(key -> statementIdsByLockedKey.putIfAbsent(key, statementId));
@@ -82,17 +80,7 @@ public final class ContentionPolicy {
     if (shouldIgnoreReadProtections) {
       return LockPolicy.IGNORE_READ_PROTECTIONS;
     }
-    if (earlierLossCount + refusalCount >= LOSS_COUNT_TO_LOCK_EVERYTHING) {
-      return LockPolicy.ALL;
-    }
     return isRetryable ? LockPolicy.CONFLICTING_WRITES_WITH_VALUES : LockPolicy.CONFLICTING_WRITES;
-  }
-
-  /**
-   * Returns whether the locks are only a guess that the client will write, which nothing confirms.
-   */
-  private boolean isSpeculative(boolean hasWritesOrRequestedLocks) {
-    return !hasWritesOrRequestedLocks && earlierLossCount == 0;
   }
 
   /**
@@ -100,14 +88,14 @@ public final class ContentionPolicy {
    */
   public Optional<Duration> chooseIdleTimeout(
       boolean hasWritesOrRequestedLocks, Optional<Duration> configuredTimeout) {
-    return isSpeculative(hasWritesOrRequestedLocks)
+    // Without these, nothing confirms the guess that the client will write.
+    return !hasWritesOrRequestedLocks && !isRetry
         ? Optional.of(READER_IDLE_TIMEOUT)
         : configuredTimeout;
   }
 
-  /** The sequencer has sent a commit back. A refresh may still show that its reads hold. */
-  public synchronized void recordRefusal() {
-    refusalCount++;
+  public synchronized void recordStaging(long statementId) {
+    stagingStatementId = OptionalLong.of(stagingStatementId.orElse(statementId));
   }
 
   /** Another transaction changed a key that this one read in the statement, and wrote or locked. */
@@ -115,22 +103,17 @@ public final class ContentionPolicy {
     statements.recordWrite(statementId, key);
   }
 
-  /**
-   * {@code relationIds} are those that the attempt accessed if it has staged writes, or else none.
-   */
-  public synchronized void recordConflict(Set<Long> relationIds) {
-    hasConflict = true;
-    stagedRelationIds = relationIds;
+  /** Replaces {@link #endAttempt}. */
+  public synchronized void recordLoss(LostAttempts.Loss loss) {
+    LostAttempts attempts = conflicts.getLostAttempts().add(loss, conflicts.getLockablePredicate());
+    conflicts.setLostAttempts(attempts);
+    stagingStatementId.ifPresent(statementId -> statements.addStagedLoss(statementId, attempts));
   }
 
-  /** Passes the attempt's evidence on. Called once. */
+  /** Passes on the evidence of an attempt that had no conflict. */
   public synchronized void endAttempt(boolean hasCommittedWrites, Predicate<byte[]> wasWritten) {
-    if (hasConflict) {
-      conflicts.addConflict(stagedRelationIds);
-      return;
-    }
-    if (earlierLossCount > 0 && (hasCommittedWrites || hasLockedEverything)) {
-      conflicts.clear();
+    if (hasCommittedWrites || isRetry) {
+      conflicts.setLostAttempts(LostAttempts.NONE);
     }
     statementIdsByLockedKey.forEach(
         (key, statementId) -> {
