@@ -46,7 +46,8 @@ final class ViewChanges {
     List<ViewDefinition.Column> columns =
         query.columns().stream().map(ViewChanges::defineColumn).toList();
     ViewDefinition old = null;
-    if (create.isReplacing() && catalog.findEntry(name) instanceof CatalogEntry entry) {
+    CatalogEntry entry = create.isReplacing() ? catalog.findEntry(name) : null;
+    if (entry != null) {
       old = Catalog.requireType(entry, ViewDefinition.class, "view");
       requireSameLeadingColumns(old.columns(), columns);
       if (query.dependencies().stream()

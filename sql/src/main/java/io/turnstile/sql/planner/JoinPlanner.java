@@ -285,17 +285,17 @@ final class JoinPlanner {
                   stages.afterLookup);
             });
       }
-      case Relation.Derived derived
-          when SystemScanPlanner.findLookup(derived, conditions)
-              instanceof SystemTableScan lookup ->
-          new Step(
+      case Relation.Derived derived -> {
+        SystemTableScan lookup = SystemScanPlanner.findLookup(derived, conditions);
+        if (lookup != null) {
+          yield new Step(
               relation,
               conjuncts,
               outerRowCount,
               outerRowCount,
               false,
               () -> Filter.of(lookup, conditions));
-      case Relation.Derived derived -> {
+        }
         // A volatile relation runs again for each row that it refers to, whatever the row's values.
         boolean isRepeated =
             previous != null || isInnerSide || (!hashConditions.isEmpty() && !derived.isVolatile());
