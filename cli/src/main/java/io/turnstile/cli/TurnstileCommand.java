@@ -48,6 +48,7 @@ public final class TurnstileCommand {
           VerifyCommand.class,
           RecoverCommand.class,
           UpgradeCommand.class,
+          MigrateCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           LogCommand.class,

@@ -73,8 +73,15 @@ final class PostgresProcess implements AutoCloseable {
   }
 
   Connection connect() throws SQLException {
-    return DriverManager.getConnection(
-        "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=test");
+    return DriverManager.getConnection(getJdbcUrl());
+  }
+
+  String getJdbcUrl() {
+    return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=test";
+  }
+
+  String getConnectionString() {
+    return "host=127.0.0.1 port=" + port + " dbname=postgres user=test";
   }
 
   /** Loses the commits that it has not flushed, as after a crash. */

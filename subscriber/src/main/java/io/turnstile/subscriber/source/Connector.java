@@ -32,7 +32,7 @@ public final class Connector implements AutoCloseable {
     return addConnection(SqlConnection.open(address, peerName, false, readTimeout));
   }
 
-  SqlConnection connectForReplication(Duration readTimeout) {
+  public SqlConnection connectForReplication(Duration readTimeout) {
     return addConnection(SqlConnection.open(address, peerName, true, readTimeout));
   }
 
