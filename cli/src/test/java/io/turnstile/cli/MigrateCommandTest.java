@@ -56,7 +56,8 @@ final class MigrateCommandTest {
         source,
         """
         CREATE SCHEMA app; CREATE TABLE app.t (id serial PRIMARY KEY, v text);
-        INSERT INTO app.t (v) VALUES ('a'), ('b')""");
+        INSERT INTO app.t (v) VALUES ('a'), ('b');
+        ALTER TABLE app.t ADD CHECK (v <> 'b' OR id > 2) NOT VALID""");
   }
 
   @AfterEach
@@ -147,12 +148,12 @@ final class MigrateCommandTest {
     assertThat(runMigration("cutover").output())
         .contains("\"t\".n does not exist", "\"late\" is not in publication");
     Queries.execute(source, "DROP TABLE app.late");
-    Queries.execute(target, "ALTER TABLE app.t ADD n int");
+    Queries.execute(target, "ALTER TABLE app.t ADD n int, DROP CONSTRAINT t_check");
     CommandResult result = runMigration("cutover");
     assertThat(result.exitCode()).isEqualTo(ExitCode.MISMATCH);
     assertThat(result.output())
         .contains("Only in PostgreSQL: 1\ta\t7", "Only in Turnstile: 1\ta\t\\N", "abandoned");
-    Queries.execute(source, "UPDATE app.t SET n = n");
+    Queries.execute(source, "ALTER TABLE app.t DROP CONSTRAINT t_check; UPDATE app.t SET n = n");
     runMigration("cutover").assertSuccess();
   }
 
@@ -218,7 +219,7 @@ final class MigrateCommandTest {
   }
 
   private static void assertRejectsWrites(Connection connection) {
-    assertThatThrownBy(() -> Queries.execute(connection, "UPDATE app.t SET v = v"))
+    assertThatThrownBy(() -> Queries.execute(connection, "UPDATE app.t SET v = 'c'"))
         .isInstanceOfSatisfying(
             SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("25006"));
   }

@@ -11,6 +11,8 @@ import io.turnstile.workload.Queries;
 import io.turnstile.workload.SqlEndpoint;
 import io.turnstile.workload.Tasks;
 import io.turnstile.workload.check.CheckResult;
+import io.turnstile.workload.load.Category;
+import io.turnstile.workload.load.ClientGroup;
 import io.turnstile.workload.load.Isolation;
 import io.turnstile.workload.load.LoadGenerator;
 import io.turnstile.workload.sale.SaleLayout;
@@ -63,7 +65,8 @@ final class MigrationFaultTest {
           .load(List.of(source), 2);
       executeOnPostgres(
           """
-          CREATE TABLE notes (id serial PRIMARY KEY, body text); INSERT INTO notes DEFAULT VALUES;
+          CREATE TABLE notes (id serial PRIMARY KEY, body text, tags int[]);
+          INSERT INTO notes (tags) VALUES ('{{1}}');
           CREATE TABLE drafts (n int); ALTER TABLE drafts REPLICA IDENTITY FULL;
           INSERT INTO drafts VALUES (1), (1)""");
       cluster.waitUntilServing(nodes, TestCluster.TIMEOUT);
@@ -77,7 +80,10 @@ final class MigrationFaultTest {
               source,
               new SaleOptions(
                   SaleOptions.Mix.SHOP, 400, 16, 30, Optional.empty(), Isolation.SERIALIZABLE));
-      try (var _ = LoadGenerator.start(endpoints, shop.clientGroups(), EpochClock.getSeconds())) {
+      // The readers are omitted, because they would read the unfinished copy.
+      List<ClientGroup> writers =
+          shop.clientGroups().stream().filter(group -> group.category() != Category.READ).toList();
+      try (var _ = LoadGenerator.start(endpoints, writers, EpochClock.getSeconds())) {
         waitUntilShopWritesToPostgres();
         copyThroughFaults();
         followPostgresThroughFaults();
@@ -111,6 +117,8 @@ final class MigrationFaultTest {
     assertThat(queryTurnstile("SELECT FROM pg_subscription_rel WHERE srsubstate <> 'r'"))
         .as("the tables that were unfinished at the kill")
         .isNotEmpty();
+    // Turnstile refuses that array, so the copy cannot have ended before the kill.
+    executeOnPostgres("UPDATE notes SET tags = NULL");
     restart(worker);
     Tasks.getResult(start).assertSuccess();
   }

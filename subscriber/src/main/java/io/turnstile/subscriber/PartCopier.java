@@ -102,7 +102,7 @@ final class PartCopier implements AutoCloseable {
       ReplicaTransaction replica, Task task, CopyPart part, List<byte[]> lines, boolean isLast) {
     List<String> columnNames = task.source.columnNames();
     List<String> keyColumnNames = task.table.keyColumnNames();
-    ReplicaWriter writer = replica.createWriter(task.table, columnNames, keyColumnNames);
+    ReplicaWriter writer = replica.createCopyWriter(task.table, columnNames);
     var parser = new TextRowParser(columnNames.size());
     @Nullable String[] fields = null;
     for (byte[] line : lines) {

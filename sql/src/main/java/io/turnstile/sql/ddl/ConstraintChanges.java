@@ -276,7 +276,8 @@ final class ConstraintChanges {
   TableDefinition startValidation(TableDefinition table, String name) {
     return table
         .findUnvalidated(name)
-        .filter(constraint -> !constraint.isValidating() && table.findForeignKey(name).isPresent())
+        .filter(constraint -> !constraint.isValidating())
+        .filter(_ -> table.findForeignKey(name).isPresent() || table.replication().isReadOnly())
         .map(
             constraint ->
                 replaceUnvalidated(table.fullName(), constraint, constraint.toValidating()))

@@ -73,9 +73,30 @@ public final class ReplicaTransaction implements AutoCloseable {
   /** Returns a writer, which is valid until {@link #truncateTable}. */
   public ReplicaWriter createWriter(
       SubscribedTable table, List<String> columnNames, List<String> keyColumnNames) {
+    return createWriter(getTarget(table), columnNames, keyColumnNames);
+  }
+
+  /**
+   * The source's old rows can violate a {@code NOT VALID} check. That is allowed only in a
+   * read-only table, where the catalog shows whether a validation is running.
+   */
+  public ReplicaWriter createCopyWriter(SubscribedTable table, List<String> columnNames) {
+    TableDefinition target = getTarget(table);
+    return createWriter(
+        target.retainConstraints(
+            name ->
+                target
+                    .findUnvalidated(name)
+                    .map(check -> check.isValidating() || !target.replication().isReadOnly())
+                    .orElse(true)),
+        columnNames,
+        table.keyColumnNames());
+  }
+
+  private ReplicaWriter createWriter(
+      TableDefinition target, List<String> columnNames, List<String> keyColumnNames) {
     var writer =
-        new ReplicaWriter(
-            getTarget(table), columnNames, keyColumnNames, transaction, context, services);
+        new ReplicaWriter(target, columnNames, keyColumnNames, transaction, context, services);
     writers.add(writer);
     return writer;
   }
