@@ -56,16 +56,16 @@ def start_turnstile(arguments):
 
 
 @contextmanager
-def start_postgres(_):
+def start_postgres_server(port, shared_buffers):
     with tempfile.TemporaryDirectory() as directory:
         os.chmod(directory, 0o755)
-        data_directory, address = f"{directory}/data", f"127.0.0.1:{BASE_PORT}"
+        data_directory, address = f"{directory}/data", f"127.0.0.1:{port}"
         environment = os.environ | {"POSTGRES_WAL_LEVEL": "logical"}
         script = BENCHMARK_DIRECTORY / "postgres/start_primary.sh"
-        subprocess.run([script, data_directory, address, "127.0.0.1/32"], check=True, cwd=directory, env=environment)
+        subprocess.run([script, data_directory, address, "127.0.0.1/32", shared_buffers], check=True, cwd=directory, env=environment)
         try:
             yield Server(
-                f"host=127.0.0.1 port={BASE_PORT} user=turnstile",
+                f"host=127.0.0.1 port={port} user=turnstile",
                 f"jdbc:postgresql://{address}/turnstile?user=turnstile",
                 [f"--urls={address}"],
             )
@@ -91,7 +91,7 @@ def main():
     parser.add_argument("--seconds", type=int, default=20)
     arguments = parser.parse_args()
     is_postgres = arguments.server == "postgres"
-    with (start_postgres if is_postgres else start_turnstile)(arguments) as server:
+    with start_postgres_server(BASE_PORT, "4GB") if is_postgres else start_turnstile(arguments) as server:
         server.run_workload("init", "--data-size=1MiB")
         server.run_sql("CREATE TABLE feed_end (id int PRIMARY KEY); CREATE PUBLICATION sale FOR ALL TABLES")
         for slot_name in ["live", *BACKLOG_SLOTS]:
