@@ -38,10 +38,7 @@ final class CopyInserter implements RowInserter {
     var catalog = new Catalog(transaction);
     var planner = new TablePlanner(catalog);
     TableDefinition table = new NameResolver(catalog, context.getSearchPath()).getTable(tableName);
-    List<Integer> columnIndexes =
-        columnNames.isEmpty()
-            ? table.getVisibleColumnIndexes()
-            : table.getColumnIndexes(columnNames);
+    List<Integer> columnIndexes = table.getCopiedColumnIndexes(columnNames);
     for (int columnIndex : columnIndexes) {
       ColumnDefinition column = table.columns().get(columnIndex);
       columns.add(new ResultColumn(column.name(), column.getType(), column.typeModifier()));

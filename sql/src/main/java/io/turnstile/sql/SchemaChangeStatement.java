@@ -11,6 +11,7 @@ import io.turnstile.sql.parser.StatementShape;
 import io.turnstile.transaction.Transaction;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A DDL statement. It is transactional, unless it runs as an {@link OnlineSchemaChange}. */
@@ -21,13 +22,20 @@ final class SchemaChangeStatement implements SqlStatement {
   private final StatementShape shape;
   private final EngineServices services;
   private final IndexBuildService indexBuilds;
+  private final @Nullable TableFromQuery tableFromQuery;
 
   SchemaChangeStatement(
       SchemaStatement statement,
       StatementShape shape,
       int tokenCount,
       EngineServices services,
-      IndexBuildService indexBuilds) {
+      IndexBuildService indexBuilds,
+      Function<String, SqlStatement> queryPreparer) {
+    tableFromQuery =
+        statement instanceof SchemaStatement.CreateTable create && create.source() != null
+            ? new TableFromQuery(
+                create, create.source(), queryPreparer.apply(create.source().text()), services)
+            : null;
     this.indexBuilds = indexBuilds;
     this.tokenCount = tokenCount;
     this.statement = statement;
@@ -43,6 +51,11 @@ final class SchemaChangeStatement implements SqlStatement {
   @Override
   public boolean isSchemaChange() {
     return true;
+  }
+
+  @Override
+  public boolean changesSession() {
+    return tableFromQuery != null && tableFromQuery.query().changesSession();
   }
 
   @Override
@@ -94,8 +107,10 @@ final class SchemaChangeStatement implements SqlStatement {
         false,
         () ->
             new FixedResult(
-                SchemaChanges.execute(
-                    statement, new SchemaEditor(transaction, context, services))));
+                tableFromQuery != null
+                    ? tableFromQuery.execute(transaction, context)
+                    : SchemaChanges.execute(
+                        statement, new SchemaEditor(transaction, context, services))));
   }
 
   @Override

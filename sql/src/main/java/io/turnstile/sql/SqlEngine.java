@@ -125,7 +125,8 @@ public final class SqlEngine {
           StatementShape.create(text, tokens),
           tokens.size(),
           services,
-          indexBuilds);
+          indexBuilds,
+          queryText -> prepare(queryText, List.of()));
     }
     return new DataStatement(text, tokens, cache.getEntry(text, tokens, parameterTypes), services);
   }

@@ -89,6 +89,8 @@ class PostgresDifferentialTest {
         "activity",
         "spilling",
         "networks",
+        "generated-columns",
+        "table-definitions",
         "ticket-sale"
       })
   void scriptMatchesPostgres(String name) throws IOException {

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * A column. Its index in the table never changes, because a dropped column keeps its entry.
  *
  * @param expression SQL text: the default, which calls {@code nextval} for a serial or identity
- *     column, or the value of an {@link Kind#INDEX_EXPRESSION}
+ *     column, or the value of a {@link Kind#GENERATED} column or an {@link Kind#INDEX_EXPRESSION}
  * @param missingValue the encoded value of rows written before the column was added; empty for null
  * @param ownedSequenceNames the sequences that are dropped with the column, in the order of
  *     attachment. Before catalog version 4 it was an {@code Optional}, which is encoded like a list
@@ -37,7 +37,9 @@ public record ColumnDefinition(
     /** A hidden column that is computed for the entries of one index, and null in the rows. */
     INDEX_EXPRESSION,
     /** A former hidden column. Unlike a dropped one, it has no number in {@code pg_attribute}. */
-    UNUSED
+    UNUSED,
+    /** {@code GENERATED ALWAYS AS (...) STORED}: each write of the row computes it. */
+    GENERATED
   }
 
   public static ColumnDefinition create(String name, ColumnType type, Kind kind) {
@@ -59,7 +61,11 @@ public record ColumnDefinition(
   }
 
   public boolean isVisible() {
-    return kind == Kind.ORDINARY || isIdentity();
+    return kind == Kind.ORDINARY || isIdentity() || isGenerated();
+  }
+
+  public boolean isGenerated() {
+    return kind == Kind.GENERATED;
   }
 
   /** Returns false if new rows have a null in this column. */

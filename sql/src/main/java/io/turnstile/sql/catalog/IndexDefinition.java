@@ -71,6 +71,20 @@ public record IndexDefinition(
     return kind != Kind.INDEX;
   }
 
+  /** Returns whether this is a unique index with {@code NULLS NOT DISTINCT}. */
+  public boolean hasEqualNulls() {
+    return layout == IndexLayout.UNIQUE_KEYS_WITH_NULLS;
+  }
+
+  /** Returns the layout in which this release would build the index. */
+  public IndexLayout getDefaultLayout() {
+    return hasEqualNulls() ? layout : kind.getDefaultLayout();
+  }
+
+  public IndexDefinition withEqualNulls(boolean hasEqualNulls) {
+    return hasEqualNulls ? withStorage(relationId, IndexLayout.UNIQUE_KEYS_WITH_NULLS) : this;
+  }
+
   /** Returns whether the entries are the table's rows. */
   public boolean isPrimary() {
     return kind == Kind.ROW_ID || kind == Kind.PRIMARY_KEY;
@@ -87,7 +101,7 @@ public record IndexDefinition(
 
   /** Returns this index with other entries, which will be written in the default layout. */
   public IndexDefinition withRelationId(long newRelationId) {
-    return withStorage(newRelationId, kind.getDefaultLayout());
+    return withStorage(newRelationId, getDefaultLayout());
   }
 
   public IndexDefinition withBuild(Optional<Build> newBuild) {

@@ -24,9 +24,11 @@ public enum IndexLayout {
   NON_UNIQUE_KEYS,
 
   /** The primary key is in the value, so that a uniqueness check is a point lookup. */
-  UNIQUE_KEYS;
+  UNIQUE_KEYS,
+  /** {@code NULLS NOT DISTINCT}: like {@link #UNIQUE_KEYS}, also for the entries with a null. */
+  UNIQUE_KEYS_WITH_NULLS;
 
   public boolean isCurrent() {
-    return this == NON_UNIQUE_KEYS || this == UNIQUE_KEYS;
+    return this != VERSION_1 && this != STALE;
   }
 }

@@ -267,6 +267,33 @@ public record TableDefinition(
     return indexes.getFirst();
   }
 
+  public List<Integer> getGeneratedColumnIndexes() {
+    return IntStream.range(0, columns.size())
+        .filter(i -> columns.get(i).isGenerated())
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * Returns the columns of a {@code COPY} with {@code columnNames}, which never has a generated
+   * one.
+   */
+  public List<Integer> getCopiedColumnIndexes(List<String> columnNames) {
+    if (columnNames.isEmpty()) {
+      return getVisibleColumnIndexes().stream().filter(i -> !columns.get(i).isGenerated()).toList();
+    }
+    List<Integer> indexes = getColumnIndexes(columnNames);
+    for (int index : indexes) {
+      if (columns.get(index).isGenerated()) {
+        throw new SqlException(
+                SqlState.INVALID_COLUMN_REFERENCE,
+                "column \"" + columns.get(index).name() + "\" is a generated column")
+            .withDetail("Generated columns cannot be used in COPY.");
+      }
+    }
+    return indexes;
+  }
+
   public List<Integer> getVisibleColumnIndexes() {
     return IntStream.range(0, columns.size())
         .filter(i -> columns.get(i).isVisible())

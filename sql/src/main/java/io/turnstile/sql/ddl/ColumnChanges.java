@@ -17,6 +17,7 @@ import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.QualifiedName;
+import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.SchemaStatement.AddColumn;
 import io.turnstile.sql.parser.SchemaStatement.AddIdentity;
 import io.turnstile.sql.parser.SchemaStatement.DropColumn;
@@ -31,7 +32,10 @@ import io.turnstile.sql.type.SqlType;
 import java.util.List;
 import java.util.Optional;
 
-/** Adds, alters and drops columns. Only a volatile default makes a change rewrite the rows. */
+/**
+ * Adds, alters and drops columns. Only a volatile default or a generated column makes a change
+ * rewrite the rows.
+ */
 final class ColumnChanges {
   private static final int MAX_COLUMN_COUNT = 1600;
 
@@ -70,7 +74,10 @@ final class ColumnChanges {
   ColumnDefinition defineColumn(TableDefinition table, AddColumn add) {
     requireValidName(add.name());
     ColumnDefinition column =
-        ColumnDefinition.create(add.name(), resolveColumnType(add.type()), Kind.ORDINARY)
+        ColumnDefinition.create(
+                add.name(),
+                resolveColumnType(add.type()),
+                add.isGenerated() ? Kind.GENERATED : Kind.ORDINARY)
             .withNotNull(add.isNotNull())
             .withExpression(Optional.ofNullable(add.defaultExpression()).map(editor::resolveNames));
     Identity identity = add.identity();
@@ -80,6 +87,54 @@ final class ColumnChanges {
       column = addSequence(table, column, SequenceOptions.DEFAULTS);
     }
     return editor.getResolver().resolveDefault(column);
+  }
+
+  /** Returns {@code table} with the expressions of its generated columns validated and resolved. */
+  TableDefinition resolveGeneratedColumns(TableDefinition table) {
+    TableDefinition result =
+        TableBuilder.modify(
+            table,
+            builder ->
+                builder
+                    .columns()
+                    .replaceAll(
+                        column ->
+                            column.isGenerated()
+                                ? editor.getResolver().resolveGeneration(table, column)
+                                : column));
+    result
+        .getGeneratedColumnIndexes()
+        .forEach(columnIndex -> new TablePlanner(catalog).checkGeneration(result, columnIndex));
+    return result;
+  }
+
+  /** Returns the generated columns that read the column {@code columnIndex}. */
+  static List<ColumnDefinition> listGeneratedReaders(TableDefinition table, int columnIndex) {
+    return table.columns().stream()
+        .filter(
+            column ->
+                column.isGenerated()
+                    && isColumnUsed(table, column.expression().orElseThrow(), columnIndex))
+        .toList();
+  }
+
+  void dropExpression(TableDefinition table, SchemaStatement.DropExpression drop) {
+    int columnIndex = table.getColumnIndex(drop.columnName());
+    ColumnDefinition column = table.columns().get(columnIndex);
+    if (!column.isGenerated()) {
+      editor.failUnless(
+          drop.isIfExists(),
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "column \"%s\" of relation \"%s\" is not a stored generated column"
+              .formatted(column.name(), table.name()));
+      return;
+    }
+    editor.modifyTable(
+        table.fullName(),
+        builder ->
+            builder
+                .columns()
+                .set(columnIndex, column.withKind(Kind.ORDINARY).withExpression(Optional.empty())));
   }
 
   ColumnType resolveColumnType(ExpressionSyntax.TypeName name) {
@@ -170,9 +225,11 @@ final class ColumnChanges {
     ColumnDefinition column = defineColumn(table, add);
     var planner = new TablePlanner(catalog);
     Expression defaultValue = planner.bindDefault(column);
-    if (defaultValue.isVolatile()) {
+    if (defaultValue.isVolatile() || column.isGenerated()) {
       editor.rewriteTable(
-          table, TableBuilder.modify(table, builder -> builder.columns().add(column)));
+          table,
+          resolveGeneratedColumns(
+              TableBuilder.modify(table, builder -> builder.columns().add(column))));
       return true;
     }
     try (Frame frame = editor.createFrame(planner)) {
@@ -198,6 +255,17 @@ final class ColumnChanges {
           drop.isIfExists(),
           SqlState.UNDEFINED_COLUMN,
           "column \"" + drop.name() + "\" of relation \"" + table.name() + "\" does not exist");
+      return;
+    }
+    List<ColumnDefinition> readers = listGeneratedReaders(table, columnIndex);
+    if (!readers.isEmpty()) {
+      String readerName = readers.getFirst().name();
+      editor.requireCascade(
+          drop.isCascade(),
+          "column " + drop.name() + " of table " + table.name(),
+          "column " + readerName + " of table " + table.name());
+      dropColumn(table, new DropColumn(readerName, false, true));
+      dropColumn(catalog.getTable(table.fullName()), drop);
       return;
     }
     new ViewChanges(editor).dropReadersOfColumn(table, columnIndex, drop.isCascade());
@@ -240,6 +308,12 @@ final class ColumnChanges {
 
   void setDefault(TableDefinition table, SetDefault set) {
     int columnIndex = table.getColumnIndex(set.columnName());
+    if (table.columns().get(columnIndex).isGenerated()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "column \"%s\" of relation \"%s\" is a generated column"
+              .formatted(set.columnName(), table.name()));
+    }
     ColumnDefinition column =
         editor
             .getResolver()

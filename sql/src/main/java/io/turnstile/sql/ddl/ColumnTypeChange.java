@@ -74,6 +74,13 @@ final class ColumnTypeChange {
 
   private void bindChange(SetType change) {
     int columnIndex = oldTable.getColumnIndex(change.columnName());
+    if (!ColumnChanges.listGeneratedReaders(oldTable, columnIndex).isEmpty()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot alter type of column \""
+              + change.columnName()
+              + "\", which a generated column uses");
+    }
     if (change.type().isSerial()) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT, "a serial type exists only in a column definition");
@@ -135,7 +142,9 @@ final class ColumnTypeChange {
                                         ? column.withMissingValue(Optional.empty())
                                         : column))));
     TableDefinition table =
-        ExpressionResolver.resolveForNewTypes(editor.getCatalog(), retypedTable);
+        new ColumnChanges(editor)
+            .resolveGeneratedColumns(
+                ExpressionResolver.resolveForNewTypes(editor.getCatalog(), retypedTable));
     return TableBuilder.modify(
         new IndexChanges(editor).redefineExpressions(table),
         builder ->

@@ -85,7 +85,8 @@ final class ConstraintChanges {
             columnIndexes,
             add.includedColumnNames(),
             Optional.empty(),
-            List.of());
+            List.of())
+        .withEqualNulls(add.hasEqualNulls());
   }
 
   /** Adds the write-only index of a unique constraint, or returns an equal unfinished one. */
@@ -109,6 +110,7 @@ final class ConstraintChanges {
   /** Returns whether {@code add} can continue the build of {@code index}. */
   static boolean isEqualKey(TableDefinition table, IndexDefinition index, AddUnique add) {
     return index.layout().isCurrent()
+        && index.hasEqualNulls() == add.hasEqualNulls()
         && table.getColumnNames(index.columnIndexes()).equals(add.columnNames())
         && table.getColumnNames(index.includedColumnIndexes()).equals(add.includedColumnNames());
   }
@@ -193,6 +195,14 @@ final class ConstraintChanges {
   private String addForeignKey(TableDefinition table, AddForeignKey add) {
     TableDefinition referencedTable = editor.getNames().getTable(add.referencedTableName());
     List<Integer> columnIndexes = table.getColumnIndexes(add.columnNames());
+    if (!Collections.disjoint(columnIndexes, table.getGeneratedColumnIndexes())
+        && (add.onDelete() == SchemaStatement.ReferentialAction.SET_NULL
+            || add.onUpdate() == SchemaStatement.ReferentialAction.SET_NULL
+            || add.onUpdate() == SchemaStatement.ReferentialAction.CASCADE)) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "a foreign key on a generated column cannot have an action that changes it");
+    }
     List<Integer> referencedIndexes = resolveReferencedColumns(referencedTable, add);
     String name = resolveName(table, add.name(), add.columnNames(), "fkey");
 

@@ -4,6 +4,7 @@ import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableDefinition;
+import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.StoredText;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -26,6 +27,18 @@ final class Dependents {
     new ViewChanges(editor).dropReaders(name, description, isCascade);
     Predicate<String> usesName =
         text -> StoredText.ofExpression(text).listObjectNames().contains(name);
+    for (TableDefinition table : editor.getCatalog().listReferrers(name, TableDefinition.class)) {
+      for (ColumnDefinition column : table.columns()) {
+        if (column.isGenerated() && column.expression().filter(usesName).isPresent()) {
+          editor.requireCascade(
+              isCascade, description, "column " + column.name() + " of table " + table.fullName());
+          new ColumnChanges(editor)
+              .dropColumn(
+                  editor.getCatalog().getTable(table.fullName()),
+                  new SchemaStatement.DropColumn(column.name(), false, true));
+        }
+      }
+    }
     for (TableDefinition table : editor.getCatalog().listReferrers(name, TableDefinition.class)) {
       for (int columnIndex : table.getVisibleColumnIndexes()) {
         ColumnDefinition column = table.columns().get(columnIndex);

@@ -203,6 +203,7 @@ final class IndexChanges {
             .getColumnNames(existing.includedColumnIndexes())
             .equals(create.includedColumnNames())
         && existing.kind() == kind
+        && existing.hasEqualNulls() == create.hasEqualNulls()
         && existing.predicate().equals(predicate)
         && existing.columnOptions().equals(columnOptions)
         && hasKeys(table, existing, create.keys())) {
@@ -216,13 +217,14 @@ final class IndexChanges {
         create.keys().stream().map(key -> resolveKey(table.fullName(), key)).toList();
     IndexDefinition index =
         defineIndex(
-            catalog.getTable(table.fullName()),
-            name,
-            kind,
-            columnIndexes,
-            create.includedColumnNames(),
-            predicate,
-            columnOptions);
+                catalog.getTable(table.fullName()),
+                name,
+                kind,
+                columnIndexes,
+                create.includedColumnNames(),
+                predicate,
+                columnOptions)
+            .withEqualNulls(create.hasEqualNulls());
     editor.modifyTable(table.fullName(), builder -> builder.addSecondaryIndex(index));
     return index;
   }

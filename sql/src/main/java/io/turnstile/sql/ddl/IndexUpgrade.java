@@ -67,7 +67,7 @@ record IndexUpgrade(long tableId, ObjectName tableName, long relationId, boolean
     return !index.isPrimary()
         && index.isPublished()
         && index.build().isEmpty()
-        && index.layout() != index.kind().getDefaultLayout();
+        && index.layout() != index.getDefaultLayout();
   }
 
   private static boolean isStale(Catalog catalog, TableDefinition table, IndexDefinition index) {

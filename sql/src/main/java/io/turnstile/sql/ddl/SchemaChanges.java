@@ -40,6 +40,8 @@ public final class SchemaChanges {
       case CreateView create -> new ViewChanges(editor).createView(create);
       case SchemaStatement.NamespaceStatement change ->
           new NamespaceChanges(editor).executeStatement(change);
+      case SchemaStatement.ExtensionStatement change ->
+          new ExtensionChanges(editor).executeStatement(change);
       case SchemaStatement.SetSchema set -> new Renaming(editor).setSchema(set);
       case CreateEnum create -> new EnumChanges(editor).createEnum(create);
       case AddEnumLabel add -> new EnumChanges(editor).addLabel(add);
@@ -78,7 +80,13 @@ public final class SchemaChanges {
       case AddEnumLabel _, RenameEnumLabel _ -> "ALTER TYPE";
       case Rename rename -> "ALTER " + rename.objectType();
       case ChangeOwner change -> "ALTER " + change.objectType();
-      case CommentOnObject _, CommentOnPart _, SchemaStatement.CommentOnSchema _ -> "COMMENT";
+      case CommentOnObject _,
+          CommentOnPart _,
+          SchemaStatement.CommentOnSchema _,
+          SchemaStatement.CommentOnExtension _ ->
+          "COMMENT";
+      case SchemaStatement.CreateExtension _ -> "CREATE EXTENSION";
+      case SchemaStatement.DropExtensions _ -> "DROP EXTENSION";
       case Drop drop -> "DROP " + drop.objectType();
       case SchemaStatement.CreatePublication _ -> "CREATE PUBLICATION";
       case SchemaStatement.DropPublications _ -> "DROP PUBLICATION";

@@ -79,6 +79,7 @@ final class TableChanges {
     TableDefinition table =
         TableBuilder.modify(emptyTable, builder -> builder.columns().addAll(definitions));
     table.getColumnIndexes(definitions.stream().map(ColumnDefinition::name).toList());
+    table = columns.resolveGeneratedColumns(table);
     AddUnique primaryKey =
         actions.stream()
             .filter(action -> action instanceof AddUnique key && key.isPrimary())
@@ -91,15 +92,16 @@ final class TableChanges {
             ? constraints.addRowId(table)
             : constraints.setPrimaryKey(table, primaryKey));
     // As in PostgreSQL, a UNIQUE that repeats a key is omitted, and foreign keys come last.
-    Set<List<List<String>>> keys = new HashSet<>();
+    Set<List<Object>> keys = new HashSet<>();
     if (primaryKey != null) {
-      keys.add(List.of(primaryKey.columnNames(), primaryKey.includedColumnNames()));
+      keys.add(List.of(primaryKey.columnNames(), primaryKey.includedColumnNames(), false));
     }
     actions.removeIf(
         action ->
             action instanceof AddUnique key
                 && !key.isPrimary()
-                && !keys.add(List.of(key.columnNames(), key.includedColumnNames()))
+                && !keys.add(
+                    List.of(key.columnNames(), key.includedColumnNames(), key.hasEqualNulls()))
                 && key.name() == null);
     actions.sort(Comparator.comparing(action -> action instanceof AddForeignKey));
     actions.forEach(action -> applyAction(name, action));
@@ -185,7 +187,7 @@ final class TableChanges {
 
   private static boolean isDrop(TableAction action) {
     return switch (action) {
-      case DropColumn _, DropConstraint _, DropIdentity _ -> true;
+      case DropColumn _, DropConstraint _, DropIdentity _, SchemaStatement.DropExpression _ -> true;
       case SetDefault set -> set.expression() == null;
       case SetNotNull set -> !set.isNotNull();
       default -> false;
@@ -212,6 +214,7 @@ final class TableChanges {
 
       case AddIdentity add -> columns.addIdentity(table, add);
       case DropIdentity drop -> columns.dropIdentity(table, drop);
+      case SchemaStatement.DropExpression drop -> columns.dropExpression(table, drop);
       case RenameColumn rename -> new Renaming(editor).renameColumn(table, rename);
       case RenameConstraint rename -> new Renaming(editor).renameConstraint(table, rename);
       case AddUnique add -> constraints.addUnique(table, add);

@@ -69,7 +69,10 @@ public final class IndexCodec {
             .mapToInt(Integer::intValue)
             .toArray();
     includedTypes = getTypes(table, includedColumnIndexes);
-    hasUniqueKeys = definition.isPrimary() || definition.layout() == IndexLayout.UNIQUE_KEYS;
+    hasUniqueKeys =
+        definition.isPrimary()
+            || definition.layout() == IndexLayout.UNIQUE_KEYS
+            || definition.hasEqualNulls();
   }
 
   private static SqlType[] getTypes(TableDefinition table, int[] columnIndexes) {
@@ -136,8 +139,14 @@ public final class IndexCodec {
     KeyCodec.writeComponent(key, types[component], value);
   }
 
-  /** Returns whether one of the declared components that {@code keyPrefix} has is null. */
-  private boolean hasDeclaredNull(byte[] keyPrefix) {
+  /**
+   * Returns whether one of the declared components that {@code keyPrefix} has is a null that equals
+   * no other.
+   */
+  private boolean hasDistinctNull(byte[] keyPrefix) {
+    if (definition.hasEqualNulls()) {
+      return false;
+    }
     int start = prefix.length;
     for (int i = 0; i < declaredComponentCount && start < keyPrefix.length; i++) {
       if (KeyCodec.isNull(keyPrefix, start)) {
@@ -155,7 +164,7 @@ public final class IndexCodec {
   public int countKeyComponents(byte[] keyPrefix) {
     return hasUniqueKeys
             && declaredComponentCount < columnIndexes.length
-            && !hasDeclaredNull(keyPrefix)
+            && !hasDistinctNull(keyPrefix)
         ? declaredComponentCount
         : columnIndexes.length;
   }
@@ -165,13 +174,13 @@ public final class IndexCodec {
   }
 
   private int countKeyComponents(@Nullable Object[] row) {
-    return hasUniqueKeys && !hasDeclaredNull(row) ? declaredComponentCount : columnIndexes.length;
+    return hasUniqueKeys && !hasDistinctNull(row) ? declaredComponentCount : columnIndexes.length;
   }
 
-  private boolean hasDeclaredNull(@Nullable Object[] row) {
+  private boolean hasDistinctNull(@Nullable Object[] row) {
     for (int i = 0; i < declaredComponentCount; i++) {
       if (row[columnIndexes[i]] == null) {
-        return true;
+        return !definition.hasEqualNulls();
       }
     }
     return false;
@@ -200,7 +209,7 @@ public final class IndexCodec {
 
   /** Returns the prefix that a unique index allows once, or null if it would contain a null. */
   public byte @Nullable [] encodeUniquePrefix(@Nullable Object[] row) {
-    return hasDeclaredNull(row) ? null : encodePrefix(row, declaredComponentCount);
+    return hasDistinctNull(row) ? null : encodePrefix(row, declaredComponentCount);
   }
 
   private byte[] encodePrefix(@Nullable Object[] row, int componentCount) {
@@ -217,7 +226,7 @@ public final class IndexCodec {
     for (int i = 0; i < declaredComponentCount; i++) {
       end = KeyLayout.findComponentEnd(key, end);
     }
-    return !hasDeclaredNull(key) && KeyRange.ofPrefix(Arrays.copyOf(key, end)).contains(otherKey);
+    return !hasDistinctNull(key) && KeyRange.ofPrefix(Arrays.copyOf(key, end)).contains(otherKey);
   }
 
   /**

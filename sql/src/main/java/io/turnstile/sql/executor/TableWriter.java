@@ -19,10 +19,14 @@ public final class TableWriter {
   /** A {@code CHECK} constraint over the constraint slots. */
   public record BoundCheck(String name, Expression condition) {}
 
+  /** A generated column, whose {@code expression} reads the constraint slots. */
+  public record GeneratedColumn(int columnIndex, Expression expression) {}
+
   private final TableDefinition table;
   private final RowCodec codec;
   private final int firstConstraintSlot;
   private final int[] notNullColumnIndexes;
+  private final List<GeneratedColumn> generatedColumns;
   private final List<BoundCheck> checks;
   private final List<BoundIndex> indexes;
   private final ForeignKeyEnforcer foreignKeys;
@@ -40,6 +44,7 @@ public final class TableWriter {
   public TableWriter(
       TableDefinition table,
       int firstConstraintSlot,
+      List<GeneratedColumn> generatedColumns,
       List<BoundCheck> checks,
       List<BoundIndex> indexes,
       ForeignKeyEnforcer foreignKeys,
@@ -52,6 +57,7 @@ public final class TableWriter {
         IntStream.range(0, table.columns().size())
             .filter(i -> table.columns().get(i).isNotNull())
             .toArray();
+    this.generatedColumns = generatedColumns;
     this.checks = checks;
     this.indexes = indexes;
     this.foreignKeys = foreignKeys;
@@ -74,8 +80,12 @@ public final class TableWriter {
     return foreignKeys;
   }
 
-  /** Checks {@code NOT NULL} and {@code CHECK}. */
+  /** Stores the generated columns in {@code row}, and checks {@code NOT NULL} and {@code CHECK}. */
   public void checkRow(Frame frame, @Nullable Object[] row) {
+    for (int i = 0; i < generatedColumns.size(); i++) {
+      GeneratedColumn column = generatedColumns.get(i);
+      row[column.columnIndex] = evaluateOnRow(frame, column.expression, row);
+    }
     for (int columnIndex : notNullColumnIndexes) {
       if (row[columnIndex] == null) {
         throw ConstraintErrors.createNotNullViolation(frame, table, columnIndex, row);

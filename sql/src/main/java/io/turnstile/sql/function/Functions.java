@@ -31,7 +31,7 @@ public final class Functions {
           "(pg|regexp|json|jsonb|array|to|make|justify|has|txid|lo|ts|var|stddev|regr|covar|percentile|enum|inet|uuid|bit)_\\w+"
               + "|overlay|timeofday|current_time|setseed|variance|stddev|corr|mode|xmlagg"
               + "|width_bucket|gcd|lcm|factorial|a?(sin|cos|tan)h?|atan2|cot|degrees|radians|cbrt|scale"
-              + "|convert\\w*|[gs]et_(bit|byte)|string_to_table"
+              + "|convert\\w*|digest|hmac|crypt|gen_salt|gen_random_bytes|pgp_\\w+|[gs]et_(bit|byte)|string_to_table"
               + "|@@|@\\?|\\|/|\\|\\|/|\\^@");
 
   static {
@@ -65,6 +65,7 @@ public final class Functions {
         SqlType.PG_LSN,
         SqlType.NUMERIC,
         Functions::subtractLsns);
+    REGISTRY.addAlias("uuid_generate_v4", "gen_random_uuid");
     REGISTRY.addAlias("ceiling", "ceil");
     REGISTRY.addAlias("power", "^");
     REGISTRY.addAlias("pow", "^");

@@ -54,6 +54,12 @@ final class FunctionCallParser {
   }
 
   FunctionCall parseCall() {
+    // An extension can be in any schema.
+    if (tokens.peek(1).matches(".")
+        && (tokens.peek(2).matches("uuid_generate_v4")
+            || tokens.peek(2).matches("gen_random_uuid"))) {
+      var _ = tokens.parseQualifier();
+    }
     if (tokens.peek(1).matches(".")
         && !tokens.acceptQualifier(QualifiedName.CATALOG_SCHEMA)
         && !tokens.acceptQualifier(QualifiedName.INFORMATION_SCHEMA)) {

@@ -39,6 +39,15 @@ final class SchemaParser {
     } else if (tokens.accept("drop", "publication")) {
       return new PublicationParser(tokens).parseDrop();
     }
+    if (tokens.accept("create", "extension")) {
+      return parseCreateExtension();
+    } else if (tokens.accept("drop", "extension")) {
+      boolean isIfExists = tokens.accept("if", "exists");
+      var drop =
+          new SchemaStatement.DropExtensions(tokens.parseList(tokens::parseIdentifier), isIfExists);
+      var _ = tokens.parseCascade();
+      return drop;
+    }
     if (tokens.accept("alter", "schema")) {
       return parseAlterSchema();
     } else if (tokens.accept("drop", "schema")) {
@@ -56,6 +65,16 @@ final class SchemaParser {
       case "comment" -> parseComment();
       default -> parseTruncate();
     };
+  }
+
+  private SchemaStatement parseCreateExtension() {
+    boolean isIfNotExists = tokens.accept("if", "not", "exists");
+    String name = tokens.parseIdentifier();
+    tokens.accept("with");
+    String schemaName = tokens.accept("schema") ? tokens.parseIdentifier() : null;
+    tokens.refuse("CREATE EXTENSION with", "version");
+    tokens.accept("cascade");
+    return new SchemaStatement.CreateExtension(name, isIfNotExists, schemaName);
   }
 
   private SchemaStatement parseAlterSchema() {
@@ -204,6 +223,9 @@ final class SchemaParser {
     }
     if (tokens.accept("schema")) {
       return new SchemaStatement.CommentOnSchema(tokens.parseIdentifier(), parseCommentText());
+    }
+    if (tokens.accept("extension")) {
+      return new SchemaStatement.CommentOnExtension(tokens.parseIdentifier(), parseCommentText());
     }
     if (tokens.accept("constraint")) {
       String name = tokens.parseIdentifier();

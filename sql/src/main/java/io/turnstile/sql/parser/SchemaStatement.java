@@ -12,8 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A schema change as written. Expressions are kept as source text, which the catalog stores. */
 public sealed interface SchemaStatement extends Statement {
-  record CreateTable(QualifiedName name, boolean isIfNotExists, List<TableAction> elements)
+  /** With a {@code source}, it has no {@code elements}. */
+  record CreateTable(
+      QualifiedName name,
+      boolean isIfNotExists,
+      List<TableAction> elements,
+      @Nullable TableQuery source)
       implements SchemaStatement {}
+
+  /** The query of {@code CREATE TABLE AS}, whose leading columns get {@code columnNames}. */
+  record TableQuery(String text, List<String> columnNames, boolean hasData) {}
 
   record AlterTable(QualifiedName name, boolean isIfExists, List<TableAction> actions)
       implements SchemaStatement {}
@@ -26,6 +34,7 @@ public sealed interface SchemaStatement extends Statement {
       List<IndexKey> keys,
       List<String> includedColumnNames,
       boolean isUnique,
+      boolean hasEqualNulls,
       @Nullable String predicate,
       boolean isIfNotExists,
       boolean isConcurrent)
@@ -58,6 +67,16 @@ public sealed interface SchemaStatement extends Statement {
 
   record DropSchemas(List<String> names, boolean isIfExists, boolean isCascade)
       implements NamespaceStatement {}
+
+  /** A statement on extensions. */
+  sealed interface ExtensionStatement extends SchemaStatement {}
+
+  record CreateExtension(String name, boolean isIfNotExists, @Nullable String schemaName)
+      implements ExtensionStatement {}
+
+  record CommentOnExtension(String name, @Nullable String text) implements ExtensionStatement {}
+
+  record DropExtensions(List<String> names, boolean isIfExists) implements ExtensionStatement {}
 
   record SetSchema(ObjectType objectType, QualifiedName name, boolean isIfExists, String schemaName)
       implements SchemaStatement {}
@@ -177,11 +196,13 @@ public sealed interface SchemaStatement extends Statement {
   /** An element of {@code CREATE TABLE} or an action of {@code ALTER TABLE}. */
   sealed interface TableAction {}
 
+  /** If {@code isGenerated}, {@code defaultExpression} is the generation expression. */
   record AddColumn(
       String name,
       TypeName type,
       boolean isNotNull,
       @Nullable String defaultExpression,
+      boolean isGenerated,
       @Nullable Identity identity,
       List<TableAction> constraints,
       boolean isIfNotExists)
@@ -196,7 +217,8 @@ public sealed interface SchemaStatement extends Statement {
       @Nullable String name,
       List<String> columnNames,
       List<String> includedColumnNames,
-      boolean isPrimary)
+      boolean isPrimary,
+      boolean hasEqualNulls)
       implements TableAction {
     public List<String> listAllColumnNames() {
       return Stream.concat(columnNames.stream(), includedColumnNames.stream()).toList();
@@ -233,6 +255,8 @@ public sealed interface SchemaStatement extends Statement {
       implements TableAction {}
 
   record AddIdentity(String columnName, Identity identity) implements TableAction {}
+
+  record DropExpression(String columnName, boolean isIfExists) implements TableAction {}
 
   record DropIdentity(String columnName, boolean isIfExists) implements TableAction {}
 

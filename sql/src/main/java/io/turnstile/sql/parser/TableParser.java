@@ -47,13 +47,28 @@ final class TableParser {
   CreateTable parseCreateTable() {
     boolean isIfNotExists = tokens.accept("if", "not", "exists");
     QualifiedName name = tokens.parseQualifiedName();
-    tokens.refuse("CREATE TABLE", "as", "of", "partition of");
+    tokens.refuse("CREATE TABLE", "of", "partition of");
+    if (tokens.isAtAny("as", "with")
+        || (tokens.isAt("(")
+            && !tokens.peek(1).matches(")")
+            && (tokens.peek(2).matches(",") || tokens.peek(2).matches(")")))) {
+      return new CreateTable(name, isIfNotExists, List.of(), parseTableQuery());
+    }
     List<TableAction> elements =
         tokens.accept("(", ")") ? List.of() : tokens.parseParenthesizedList(this::parseElement);
     skipStorageHints();
-    tokens.refuse(
-        "CREATE TABLE", "as", "inherits", "partition by", "using", "on commit", "tablespace");
-    return new CreateTable(name, isIfNotExists, elements);
+    tokens.refuse("CREATE TABLE", "inherits", "partition by", "using", "on commit", "tablespace");
+    return new CreateTable(name, isIfNotExists, elements, null);
+  }
+
+  private SchemaStatement.TableQuery parseTableQuery() {
+    List<String> columnNames = tokens.parseOptionalNames();
+    skipStorageHints();
+    tokens.expect("as");
+    tokens.refuse("CREATE TABLE AS", "execute");
+    String text = tokens.captureText(new QueryParser(tokens)::parseQuery);
+    return new SchemaStatement.TableQuery(
+        text, columnNames, tokens.accept("with", "data") || !tokens.accept("with", "no", "data"));
   }
 
   private TableAction parseElement() {
@@ -93,6 +108,7 @@ final class TableParser {
     int defaultCount = type.isSerial() ? 1 : 0;
     String defaultExpression = null;
     Identity identity = null;
+    boolean isGenerated = false;
     List<TableAction> constraints = new ArrayList<>();
     while (tokens.peek().kind() == Token.Kind.WORD) {
       String constraintName = parseConstraintName();
@@ -105,6 +121,13 @@ final class TableParser {
         isNullable = true;
       } else if (tokens.accept("default")) {
         defaultExpression = tokens.captureText(expressions::parseRestrictedExpression);
+        defaultCount++;
+      } else if (tokens.accept("generated", "always", "as", "(")) {
+        defaultExpression = tokens.captureText(expressions::parseExpression);
+        tokens.expect(")");
+        tokens.refuse("a generated column that is", "virtual");
+        tokens.expect("stored");
+        isGenerated = true;
         defaultCount++;
       } else if (tokens.accept("generated")) {
         identity = parseIdentity();
@@ -123,7 +146,14 @@ final class TableParser {
           "multiple default values specified for column \"" + name + "\"");
     }
     return new AddColumn(
-        name, type, isNotNull, defaultExpression, identity, constraints, isIfNotExists);
+        name,
+        type,
+        isNotNull,
+        defaultExpression,
+        isGenerated,
+        identity,
+        constraints,
+        isIfNotExists);
   }
 
   private Identity parseIdentity() {
@@ -132,9 +162,7 @@ final class TableParser {
       tokens.expect("by", "default");
     }
     tokens.expect("as");
-    if (tokens.isAt("(")) {
-      throw SqlException.createUnsupported("a generated column");
-    }
+
     tokens.expect("identity");
     SequenceOptions options = SequenceOptions.DEFAULTS;
     if (tokens.accept("(")) {
@@ -155,8 +183,8 @@ final class TableParser {
     TableAction constraint;
     boolean isPrimary = tokens.accept("primary", "key");
     if (isPrimary || tokens.accept("unique")) {
-      tokens.refuse("", "nulls not distinct", "using index");
-      tokens.accept("nulls", "distinct");
+      tokens.refuse("", "using index");
+      boolean hasEqualNulls = !isPrimary && parseNullTreatment();
       constraint =
           new AddUnique(
               name,
@@ -164,7 +192,8 @@ final class TableParser {
               columnName == null && tokens.accept("include")
                   ? tokens.parseParenthesizedList(tokens::parseIdentifier)
                   : List.of(),
-              isPrimary);
+              isPrimary,
+              hasEqualNulls);
       skipStorageHints();
     } else if (tokens.accept("check", "(")) {
       constraint = new AddCheck(name, tokens.captureText(expressions::parseExpression));
@@ -180,6 +209,11 @@ final class TableParser {
     }
     tokens.refuse("", "no inherit", "using index");
     return constraint;
+  }
+
+  /** Returns true for {@code NULLS NOT DISTINCT}. */
+  private boolean parseNullTreatment() {
+    return !tokens.accept("nulls", "distinct") && tokens.accept("nulls", "not", "distinct");
   }
 
   private AddForeignKey parseReferences(@Nullable String name, List<String> columnNames) {
@@ -268,13 +302,21 @@ final class TableParser {
         tokens.accept("include")
             ? tokens.parseParenthesizedList(this::parseIncludedColumn)
             : List.of();
-    tokens.accept("nulls", "distinct");
+    boolean hasEqualNulls = parseNullTreatment() && isUnique;
     skipStorageHints();
-    tokens.refuse("CREATE INDEX", "nulls not distinct", "tablespace");
+    tokens.refuse("CREATE INDEX", "tablespace");
     String predicate =
         tokens.accept("where") ? tokens.captureText(expressions::parseExpression) : null;
     return new CreateIndex(
-        name, tableName, keys, includedNames, isUnique, predicate, isIfNotExists, isConcurrent);
+        name,
+        tableName,
+        keys,
+        includedNames,
+        isUnique,
+        hasEqualNulls,
+        predicate,
+        isIfNotExists,
+        isConcurrent);
   }
 
   private String parseIncludedColumn() {
@@ -370,7 +412,9 @@ final class TableParser {
     } else if (!tokens.accept("alter")) {
       throw tokens.createUnsupportedKeyword("ALTER TABLE");
     }
-    tokens.refuse("ALTER TABLE ALTER", "constraint");
+    if (tokens.isAt("constraint")) {
+      throw SqlException.createUnsupported("ALTER TABLE ALTER CONSTRAINT");
+    }
     tokens.accept("column");
     String name = tokens.parseIdentifier();
     if (tokens.accept("set", "default")) {
@@ -383,6 +427,8 @@ final class TableParser {
       return new SetNotNull(name, false);
     } else if (tokens.accept("add", "generated")) {
       return new AddIdentity(name, parseIdentity());
+    } else if (tokens.accept("drop", "expression")) {
+      return new SchemaStatement.DropExpression(name, tokens.accept("if", "exists"));
     } else if (tokens.accept("drop", "identity")) {
       return new DropIdentity(name, tokens.accept("if", "exists"));
     } else if (tokens.accept("type") || tokens.accept("set", "data", "type")) {

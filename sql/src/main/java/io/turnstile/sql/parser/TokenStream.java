@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The parser's position in the tokens, with the productions that every statement shares. */
 public final class TokenStream {
+  /** The words that begin or continue the name of a feature, but cannot end it. */
+  private static final Set<String> INCOMPLETE_KEYWORDS =
+      Set.of(
+          ("access always attach cluster constraint data default detach disable enable event force foreign global import level local materialized no procedural reassign recursive refresh replica row search security set temp temporary text trusted unlogged without")
+              .split(" "));
+
   /** Bounds the height of the syntax tree, and with it the stack depth of every later phase. */
   private static final int MAX_DEPTH = 1000;
 
@@ -120,8 +126,7 @@ public final class TokenStream {
       if (peek().kind() == Kind.WORD
           && phrase.startsWith(peek().text())
           && isAt(phrase.split(" "))) {
-        throw SqlException.createUnsupported(
-            (context + " " + phrase.toUpperCase(Locale.ROOT)).strip());
+        throw createUnsupportedPhrase(context, phrase.replace(" (", "").split(" ", -1).length);
       }
     }
   }
@@ -261,8 +266,22 @@ public final class TokenStream {
   /** Returns {@code 0A000} for the keyword that follows {@code context}, or else a syntax error. */
   SqlException createUnsupportedKeyword(String context) {
     return peek().kind() == Kind.WORD
-        ? SqlException.createUnsupported((context + " " + peek().text()).toUpperCase(Locale.ROOT))
+        ? createUnsupportedPhrase(context.toUpperCase(Locale.ROOT), 1)
         : createSyntaxError();
+  }
+
+  /**
+   * Names the feature by the next {@code wordCount} tokens, and by the keywords that complete them.
+   */
+  private SqlException createUnsupportedPhrase(String context, int wordCount) {
+    var name = new StringBuilder(context);
+    for (int i = 0;
+        i < wordCount
+            || (peek(i).kind() == Kind.WORD && INCOMPLETE_KEYWORDS.contains(peek(i - 1).text()));
+        i++) {
+      name.append(' ').append(peek(i).text().toUpperCase(Locale.ROOT));
+    }
+    return SqlException.createUnsupported(name.toString().strip());
   }
 
   public SqlException createSyntaxError() {

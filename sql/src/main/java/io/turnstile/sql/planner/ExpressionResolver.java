@@ -24,6 +24,8 @@ import java.util.function.UnaryOperator;
  * other column types or leaves the database.
  */
 public final class ExpressionResolver {
+  static final String GENERATION_CLAUSE_NAME = "column generation expressions";
+
   private final Catalog catalog;
   private final LiteralContext context;
   private final boolean hasTypedLists;
@@ -48,6 +50,9 @@ public final class ExpressionResolver {
 
   /** As in PostgreSQL, the conversion to the column's type is written only for a string literal. */
   public ColumnDefinition resolveDefault(ColumnDefinition column) {
+    if (column.isGenerated()) {
+      return column;
+    }
     return column.withExpression(
         column
             .expression()
@@ -62,6 +67,27 @@ public final class ExpressionResolver {
                                   ? value
                                   : new Leaves.Constant(null, value.type());
                           new Coercions(state).coerceToColumn(assignedValue, column);
+                          return value;
+                        })));
+  }
+
+  /**
+   * Resolves the expression of a generated {@code column}, which {@link #resolveDefault} cannot.
+   */
+  public ColumnDefinition resolveGeneration(TableDefinition table, ColumnDefinition column) {
+    return column.withExpression(
+        column
+            .expression()
+            .map(
+                text ->
+                    resolveText(
+                        text,
+                        (state, syntax) -> {
+                          Expression value =
+                              createBinder(state, table, GENERATION_CLAUSE_NAME).bind(syntax);
+                          if (value.type() == SqlType.UNKNOWN) {
+                            new Coercions(state).coerceToColumn(value, column);
+                          }
                           return value;
                         })));
   }
@@ -107,12 +133,14 @@ public final class ExpressionResolver {
               .replaceAll(
                   skipInvalid(
                       column ->
-                          column.isVisible()
-                              ? resolveDefault(column)
-                              : column.withExpression(
-                                  column
-                                      .expression()
-                                      .map(text -> resolveIndexExpression(table, text)))));
+                          column.isGenerated()
+                              ? resolveGeneration(table, column)
+                              : column.isVisible()
+                                  ? resolveDefault(column)
+                                  : column.withExpression(
+                                      column
+                                          .expression()
+                                          .map(text -> resolveIndexExpression(table, text)))));
           builder
               .checks()
               .replaceAll(

@@ -164,11 +164,15 @@ final class ModificationPlanner {
 
   private Expression assignValue(Expression value, ColumnDefinition column, boolean isOverriding) {
     Expression result = coercions.coerceToColumn(value, column);
-    if (column.kind() == ColumnDefinition.Kind.IDENTITY_ALWAYS && !isOverriding) {
+    if (column.isGenerated()
+        || (column.kind() == ColumnDefinition.Kind.IDENTITY_ALWAYS && !isOverriding)) {
       throw new SqlException(
               SqlState.GENERATED_ALWAYS,
               "column \"" + column.name() + "\" can only be set to DEFAULT")
-          .withDetail("It is an identity column defined as GENERATED ALWAYS.");
+          .withDetail(
+              column.isGenerated()
+                  ? "It is a generated column."
+                  : "It is an identity column defined as GENERATED ALWAYS.");
     }
     return result;
   }
@@ -293,6 +297,7 @@ final class ModificationPlanner {
       }
     }
     state.recordChangedColumns(table, assignedNames.stream().map(table::getColumnIndex).toList());
+    state.recordChangedColumns(table, table.getGeneratedColumnIndexes());
     return values;
   }
 

@@ -57,7 +57,8 @@ public final class TablePlanner {
       return new Operations.SequenceCall(
           "row_id", SqlType.INT8, List.of(), (sequences, _) -> sequences.allocateRowId());
     }
-    if (column.getDefaultExpression().isEmpty()) {
+    // The writer computes a generated column.
+    if (column.getDefaultExpression().isEmpty() || column.isGenerated()) {
       return new Leaves.Constant(null, column.getType());
     }
     return new Coercions(state)
@@ -92,6 +93,31 @@ public final class TablePlanner {
         new TableSource(state, table, table.name()).bindStoredExpression(text, "index expressions");
     requireImmutable(expression, "index expression");
     return new Coercions(state).resolveUnknown(expression);
+  }
+
+  /** Fails unless the expression of the generated column {@code columnIndex} is valid. */
+  public void checkGeneration(TableDefinition table, int columnIndex) {
+    var source = new TableSource(state, table, table.name());
+    Expression expression = bindGeneration(source, columnIndex);
+    for (int otherIndex : table.getGeneratedColumnIndexes()) {
+      if (expression.getSlots().get(source.getFirstSlot() + otherIndex)) {
+        throw new SqlException(
+            SqlState.INVALID_OBJECT_DEFINITION,
+            "cannot use generated column \""
+                + table.columns().get(otherIndex).name()
+                + "\" in column generation expression");
+      }
+    }
+    requireImmutable(expression, "generation expression");
+  }
+
+  private Expression bindGeneration(TableSource source, int columnIndex) {
+    ColumnDefinition column = source.getTable().columns().get(columnIndex);
+    return new Coercions(state)
+        .coerceToColumn(
+            source.bindStoredExpression(
+                column.expression().orElseThrow(), ExpressionResolver.GENERATION_CLAUSE_NAME),
+            column);
   }
 
   private static void requireImmutable(Expression expression, String clauseName) {
@@ -131,6 +157,9 @@ public final class TablePlanner {
     return new TableWriter(
         table,
         source.getFirstSlot(),
+        table.getGeneratedColumnIndexes().stream()
+            .map(i -> new TableWriter.GeneratedColumn(i, bindGeneration(source, i)))
+            .toList(),
         checks,
         indexes,
         new ForeignKeyEnforcer(table, state.getCatalog(), canRemoveKeys),

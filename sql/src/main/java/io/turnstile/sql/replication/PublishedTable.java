@@ -18,7 +18,7 @@ import java.util.Optional;
  * A table as the log describes it beside its row changes. Declaration order is the format.
  *
  * @param relationId that of its rows in the mutations of the same transaction
- * @param columns the visible ones
+ * @param columns those of {@link #listColumnIndexes}
  */
 public record PublishedTable(
     long oid,
@@ -50,6 +50,19 @@ public record PublishedTable(
 
   private static final Codec<PublishedTable> DERIVED_CODEC = Codec.derive(PublishedTable.class);
 
+  /**
+   * As in PostgreSQL, a consumer computes the generated columns. It still gets those in the key.
+   */
+  static List<Integer> listColumnIndexes(TableDefinition table) {
+    List<Integer> keyIndexes =
+        TableReplication.findIdentityIndex(table)
+            .map(IndexDefinition::columnIndexes)
+            .orElse(List.of());
+    return table.getVisibleColumnIndexes().stream()
+        .filter(i -> !table.columns().get(i).isGenerated() || keyIndexes.contains(i))
+        .toList();
+  }
+
   static PublishedTable describeTable(TableDefinition table) {
     TableReplication.Identity identity = table.replication().identity();
     List<Integer> keyIndexes =
@@ -59,7 +72,7 @@ public record PublishedTable(
                 .map(IndexDefinition::columnIndexes)
                 .orElse(List.of());
     List<Column> columns = new ArrayList<>();
-    for (int columnIndex : table.getVisibleColumnIndexes()) {
+    for (int columnIndex : listColumnIndexes(table)) {
       ColumnDefinition column = table.columns().get(columnIndex);
       columns.add(
           new Column(

@@ -32,7 +32,7 @@ public final class RowChangeEncoder {
     encodedTable = table.encode();
     table.publications().forEach(publication -> operations.addAll(publication.operations()));
     columnIndexes =
-        definition.getVisibleColumnIndexes().stream().mapToInt(Integer::intValue).toArray();
+        PublishedTable.listColumnIndexes(definition).stream().mapToInt(Integer::intValue).toArray();
     enumTypes = new SqlType[columnIndexes.length];
     for (int i = 0; i < enumTypes.length; i++) {
       if (!table.columns().get(i).enumTypeName().isEmpty()) {

@@ -79,7 +79,12 @@ sealed interface Command {
   record CopyFrom(QualifiedName tableName, List<String> columnNames, CopyOptions options)
       implements Command {}
 
-  record CopyTo(Optional<QualifiedName> tableName, SqlStatement query, CopyOptions options)
+  /** {@code query} selects {@code columnNames} of the table, or all if that is empty. */
+  record CopyTo(
+      Optional<QualifiedName> tableName,
+      List<String> columnNames,
+      SqlStatement query,
+      CopyOptions options)
       implements Command {}
 
   /** Without a value, restores the setting's default. */

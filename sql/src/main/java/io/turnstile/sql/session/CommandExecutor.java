@@ -338,21 +338,32 @@ final class CommandExecutor {
     }
   }
 
-  private void requireCopyableTable(QualifiedName name) {
+  /** Returns the query of a {@code COPY TO} of the table {@code name}. */
+  private SqlStatement prepareTableCopy(QualifiedName name, Command.CopyTo copy) {
     SystemRelation systemRelation = SystemRelations.resolveRelation(name);
+    if (systemRelation instanceof SystemRelation.Table) {
+      return copy.query();
+    }
     if (systemRelation != null
-        ? systemRelation instanceof SystemRelation.View
-        : !(resolveNames(resolver -> resolver.getRelation(name)) instanceof TableDefinition)) {
+        || !(resolveNames(resolver -> resolver.getRelation(name))
+            instanceof TableDefinition table)) {
       throw new SqlException(
               SqlState.WRONG_OBJECT_TYPE, "cannot copy from \"" + name + "\", which is not a table")
           .withHint("Use COPY (SELECT ...) TO.");
     }
+    return table.getGeneratedColumnIndexes().isEmpty()
+        ? copy.query()
+        : engine.prepare(
+            CopyParser.formatQuery(
+                name, table.getColumnNames(table.getCopiedColumnIndexes(copy.columnNames()))),
+            List.of());
   }
 
   private long copyToClient(Command.CopyTo copy) {
-    copy.tableName().ifPresent(this::requireCopyableTable);
+    SqlStatement query =
+        copy.tableName().map(name -> prepareTableCopy(name, copy)).orElse(copy.query());
     try (StatementResult result =
-        runFirstStep(copy.query(), new Object[0], false, StatementResult.ALL_ROWS)) {
+        runFirstStep(query, new Object[0], false, StatementResult.ALL_ROWS)) {
       var formatter =
           new CopyFormatter(result.getColumns(), copy.options(), settings.getOutputStyle());
       client.startCopyOut(result.getColumns().size(), copy.options().isBinary());

@@ -32,7 +32,7 @@ final class CopyParser {
     if (stream.accept("(")) {
       String query = stream.captureText(this::skipToClosingParenthesis);
       stream.expect(")", "to");
-      return createCopyTo(Optional.empty(), query);
+      return createCopyTo(Optional.empty(), List.of(), query);
     }
     QualifiedName tableName = stream.parseQualifiedName();
     List<String> columnNames = stream.parseOptionalNames();
@@ -40,15 +40,19 @@ final class CopyParser {
       return new Command.CopyFrom(tableName, columnNames, parseOptions(true));
     }
     stream.expect("to");
+    return createCopyTo(Optional.of(tableName), columnNames, formatQuery(tableName, columnNames));
+  }
+
+  static String formatQuery(QualifiedName tableName, List<String> columnNames) {
     String selectList =
         columnNames.isEmpty()
             ? "*"
             : columnNames.stream().map(Identifiers::quote).collect(Collectors.joining(", "));
-    return createCopyTo(
-        Optional.of(tableName), "SELECT " + selectList + " FROM " + tableName.format());
+    return "SELECT " + selectList + " FROM " + tableName.format();
   }
 
-  private Command createCopyTo(Optional<QualifiedName> tableName, String queryText) {
+  private Command createCopyTo(
+      Optional<QualifiedName> tableName, List<String> columnNames, String queryText) {
     CopyOptions copyOptions = parseOptions(false);
     SqlStatement query = engine.prepare(queryText, List.of());
     if (!query.returnsRows()) {
@@ -57,7 +61,7 @@ final class CopyParser {
     if (query.getParameterCount() > 0) {
       throw new SqlException(SqlState.UNDEFINED_PARAMETER, "COPY query must not have parameters");
     }
-    return new Command.CopyTo(tableName, query, copyOptions);
+    return new Command.CopyTo(tableName, columnNames, query, copyOptions);
   }
 
   private void skipToClosingParenthesis() {

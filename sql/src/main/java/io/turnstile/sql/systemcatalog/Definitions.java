@@ -47,7 +47,8 @@ final class Definitions {
   }
 
   private String formatNames(StoredText text) {
-    return text.formatNames(this::formatTypeName, this::formatRelationName);
+    return ExtensionRows.formatFunctionNames(
+        catalog, text.formatNames(this::formatTypeName, this::formatRelationName));
   }
 
   String formatType(SqlType type, int modifier) {
@@ -91,6 +92,7 @@ final class Definitions {
           when call.name().equals("timezone") && !text.startsWith("timezone") ->
           addParentheses(text);
       case ExpressionSyntax.Literal _,
+          ExpressionSyntax.ColumnReference _,
           ExpressionSyntax.BooleanLiteral _,
           ExpressionSyntax.TypeCast _,
           ExpressionSyntax.FunctionCall _,
@@ -127,7 +129,9 @@ final class Definitions {
             index.isUnique() ? "UNIQUE " : "",
             Identifiers.quoteIfNeeded(index.name()),
             isPretty ? formatRelationName(table.fullName()) : table.fullName().formatQualified(),
-            keys + formatIncludedColumns(table, index),
+            keys
+                + formatIncludedColumns(table, index)
+                + (index.hasEqualNulls() ? " NULLS NOT DISTINCT" : ""),
             resolveTable(table)
                 .findIndex(index.name())
                 .flatMap(IndexDefinition::predicate)
@@ -154,6 +158,7 @@ final class Definitions {
         switch (constraint) {
           case ConstraintEntry.Key key ->
               (key.index().isPrimary() ? "PRIMARY KEY " : "UNIQUE ")
+                  + (key.index().hasEqualNulls() ? "NULLS NOT DISTINCT " : "")
                   + formatColumns(table, key.index().columnIndexes())
                   + formatIncludedColumns(table, key.index());
           case ConstraintEntry.Check check ->

@@ -2,6 +2,7 @@ package io.turnstile.sql.systemcatalog;
 
 import io.turnstile.sql.catalog.Comment;
 import io.turnstile.sql.catalog.EnumDefinition;
+import io.turnstile.sql.catalog.Extension;
 import io.turnstile.sql.catalog.OrderMarker;
 import io.turnstile.sql.catalog.Schema;
 import io.turnstile.sql.catalog.SchemaObject;
@@ -27,6 +28,7 @@ final class Descriptions {
   static Optional<String> findComment(SystemCatalog catalog, ObjectAddress address) {
     return Optional.ofNullable(
         (address.classOid() == SystemRelations.getOid("pg_namespace")
+                    || address.classOid() == SystemRelations.getOid("pg_extension")
                 ? getSchemaComments(catalog)
                 : catalog.getCachedValue(
                     "comments " + address.oid(),
@@ -38,6 +40,7 @@ final class Descriptions {
             .get(address));
   }
 
+  /** Returns the comments of schemas and extensions. */
   static Map<ObjectAddress, String> getSchemaComments(SystemCatalog catalog) {
     return catalog.getCachedValue(
         "schema comments",
@@ -48,6 +51,12 @@ final class Descriptions {
                 .comment()
                 .ifPresent(
                     text -> texts.put(ObjectAddress.of("pg_namespace", schema.getOid()), text));
+          }
+          for (Extension extension : ExtensionRows.listExtensions(catalog)) {
+            extension
+                .comment()
+                .ifPresent(
+                    text -> texts.put(ObjectAddress.of("pg_extension", extension.getOid()), text));
           }
           return texts;
         });

@@ -84,6 +84,7 @@ final class RelationRows {
                 !column.isIdentity()
                     ? ""
                     : column.kind() == ColumnDefinition.Kind.IDENTITY_ALWAYS ? "a" : "d")
+            .set("attgenerated", column.isGenerated() ? "s" : "")
             .set("attisdropped", isDropped)
             .set("attislocal", true)
             .set(
@@ -146,6 +147,7 @@ final class RelationRows {
             .set("indnatts", relation.attributes().size())
             .set("indnkeyatts", keyAttributes.size())
             .set("indisunique", index.isUnique())
+            .set("indnullsnotdistinct", index.hasEqualNulls())
             .set("indisprimary", index.isPrimary())
             .set("indimmediate", true)
             .set("indisvalid", index.isPublished())

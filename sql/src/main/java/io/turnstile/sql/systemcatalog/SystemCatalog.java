@@ -18,6 +18,7 @@ import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.type.SqlType;
+import io.turnstile.transaction.KeyReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -305,6 +306,10 @@ public final class SystemCatalog {
   /** A catalog retains each entry that it has read, so every use gets a new one. */
   Catalog createStoredCatalog() {
     return Catalog.createReadOnly(frame.getView()).toInspection();
+  }
+
+  KeyReader getReader() {
+    return stored.getReader();
   }
 
   NameResolver createResolver() {

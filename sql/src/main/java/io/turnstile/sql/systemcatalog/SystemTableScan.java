@@ -97,6 +97,8 @@ public record SystemTableScan(
       case "pg_stat_activity" -> ActivityRows.addSessions(catalog, rows);
       case "pg_stat_statements" -> StatisticsRows.addStatements(catalog, rows);
       case "pg_stat_database" -> StatisticsRows.addDatabase(catalog, rows);
+      case "pg_extension" -> ExtensionRows.addExtensions(catalog, rows);
+      case "pg_available_extensions" -> ExtensionRows.addAvailableExtensions(catalog, rows);
       case "pg_locks" -> ActivityRows.addLocks(catalog, rows);
       case "pg_publication" -> ReplicationRows.addPublications(catalog, rows);
       case "pg_read_only_tables" -> SubscriptionRows.addReadOnlyTables(catalog, rows);

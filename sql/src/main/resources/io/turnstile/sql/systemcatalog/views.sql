@@ -64,7 +64,7 @@ FROM pg_views;
 information_schema.columns
 SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name,
   a.attname AS column_name, a.attnum::int AS ordinal_position,
-  pg_get_expr(d.adbin, d.adrelid)::varchar AS column_default,
+  (CASE a.attgenerated WHEN '' THEN pg_get_expr(d.adbin, d.adrelid) END)::varchar AS column_default,
   (CASE WHEN a.attnotnull THEN 'NO' ELSE 'YES' END)::varchar(3) AS is_nullable,
   (CASE WHEN t.typcategory = 'A' THEN 'ARRAY' WHEN t.typtype = 'e' THEN 'USER-DEFINED'
     ELSE format_type(t.oid, NULL) END)::varchar AS data_type,
@@ -86,7 +86,10 @@ SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname
   a.attnum::name AS dtd_identifier,
   (CASE a.attidentity WHEN '' THEN 'NO' ELSE 'YES' END)::varchar(3) AS is_identity,
   (CASE a.attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END)::varchar AS identity_generation,
-  'NEVER'::varchar AS is_generated, NULL::varchar AS generation_expression,
+  s.seqstart::varchar AS identity_start, s.seqincrement::varchar AS identity_increment,
+  s.seqmax::varchar AS identity_maximum, s.seqmin::varchar AS identity_minimum, 'NO'::varchar(3) AS identity_cycle,
+  (CASE a.attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END)::varchar AS is_generated,
+  (CASE a.attgenerated WHEN 's' THEN pg_get_expr(d.adbin, d.adrelid) END)::varchar AS generation_expression,
   (CASE WHEN c.relkind = 'r' AND n.nspname <> 'pg_catalog' THEN 'YES' ELSE 'NO' END)::varchar(3) AS is_updatable
 FROM pg_attribute a
 JOIN pg_class c ON c.oid = a.attrelid
@@ -94,6 +97,8 @@ JOIN pg_namespace n ON n.oid = c.relnamespace
 JOIN pg_type t ON t.oid = a.atttypid
 JOIN pg_namespace tn ON tn.oid = t.typnamespace
 LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
+LEFT JOIN pg_sequence s ON s.seqrelid = CASE WHEN a.attidentity <> ''
+  THEN pg_get_serial_sequence(format('%I.%I', n.nspname, c.relname), a.attname)::regclass::oid END
 WHERE c.relkind IN ('r', 'v');
 
 information_schema.sequences
