@@ -74,3 +74,5 @@ SELECT i::text, 'in ' || i, concat(i), to_json(i), jsonb_build_object('a', i), a
 RESET intervalstyle
 CREATE TYPE ordered_weekday AS ENUM ('mon', 'tue', 'wed', 'thu', 'fri', 'sat', 'sun')
 SELECT enumlabel FROM pg_enum WHERE enumtypid = 'ordered_weekday'::regtype ORDER BY oid
+SELECT '{int,NULL,int8}'::regtype[], 20::oid = ANY ('{int,int8}'::regtype[]), pg_collation_is_visible(100), pg_collation_is_visible(1)
+SELECT '{absent}'::regclass[]

@@ -40,6 +40,21 @@ final class ApplicationStacksTest {
         .contains("passed");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"typeorm", "drizzle"})
+  void nodeOrmMigratesAndQueries(String ormName) throws Exception {
+    TestCluster.requireProgram("test -d " + SCRIPT_DIRECTORY.resolve("node_modules/typeorm"));
+    assertThat(clients.runSuccessfully("node", SCRIPT_DIRECTORY + "/check_node_orms.js", ormName))
+        .contains("passed");
+  }
+
+  @Test
+  void activeRecordMigratesAndReloadsItsSchema() throws Exception {
+    TestCluster.requireProgram("ruby -r active_record -r pg -e ''");
+    assertThat(clients.runSuccessfully("ruby", SCRIPT_DIRECTORY + "/check_active_record.rb"))
+        .contains("passed");
+  }
+
   @Test
   void springBootWithHibernateAndFlywayWorks() throws Exception {
     Path project = SCRIPT_DIRECTORY.resolve("spring");

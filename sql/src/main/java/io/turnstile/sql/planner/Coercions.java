@@ -82,6 +82,15 @@ final class Coercions {
           ? null
           : bindLookup(expression, type);
     }
+    if (type.getScalarType().getKind() == SqlType.Kind.OBJECT_REFERENCE
+        && expression instanceof Leaves.BoundLiteral
+        && expression.type() == SqlType.UNKNOWN) {
+      return new CatalogCall(
+          CatalogFunctions.getArrayLookup(type),
+          List.of(
+              Objects.requireNonNull(createConversion(expression, SqlType.TEXT_ARRAY, context))),
+          state.getSystemCatalogSlot());
+    }
     if (expression.type() == SqlType.UNKNOWN) {
       Expression typed =
           switch (expression) {

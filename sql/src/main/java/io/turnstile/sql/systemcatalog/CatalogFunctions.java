@@ -20,6 +20,7 @@ import io.turnstile.sql.executor.SequenceScan;
 import io.turnstile.sql.function.OverloadResolver;
 import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.systemcatalog.CatalogFunction.Arguments;
+import io.turnstile.sql.type.ArrayValues;
 import io.turnstile.sql.type.ObjectReference;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The functions that read the schema, such as {@code format_type} and {@code pg_get_indexdef}. */
@@ -86,6 +88,21 @@ public final class CatalogFunctions {
         });
   }
 
+  /** Returns the cast from {@code text[]} to an array of a type such as {@code regclass}. */
+  public static CatalogFunction getArrayLookup(SqlType type) {
+    return new CatalogFunction(
+        type.getCatalogName(),
+        List.of(TEXT_ARRAY),
+        type,
+        (catalog, arguments) -> {
+          var references = new ObjectReferences(catalog, type.getElementType());
+          return Optional.of(
+              ArrayValues.mapElements(
+                  Objects.requireNonNull(arguments.values()[0]),
+                  name -> references.resolveText((String) name)));
+        });
+  }
+
   private static void addNameFunctions() {
     for (SqlType type : List.of(REGCLASS, REGTYPE, REGNAMESPACE, REGROLE)) {
       add(
@@ -130,6 +147,15 @@ public final class CatalogFunctions {
         BOOL,
         (catalog, arguments) ->
             catalog.findType(arguments.getNumber(0)).map(catalog::isTypeVisible));
+    add(
+        "pg_collation_is_visible",
+        List.of(OID),
+        BOOL,
+        (_, arguments) ->
+            Set.of(ServerRows.DEFAULT_COLLATION_OID, ServerRows.C_COLLATION_OID)
+                    .contains(arguments.getNumber(0))
+                ? Optional.of(true)
+                : Optional.empty());
     add(
         "pg_get_userbyid",
         List.of(OID),
