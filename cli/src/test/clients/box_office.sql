@@ -72,3 +72,11 @@ CREATE TABLE "Archive".customers (
 INSERT INTO "Archive".customers (customer_id) SELECT id FROM public.customers LIMIT 1;
 CREATE VIEW "Archive".returning_customers AS
   SELECT old.id, old.season FROM "Archive".customers old JOIN public.customers ON customers.id = old.customer_id;
+CREATE EXTENSION "uuid-ossp";
+CREATE TABLE scans (
+  id uuid PRIMARY KEY DEFAULT uuid_generate_v4(),
+  gate int,
+  hall int GENERATED ALWAYS AS (gate / 10) STORED,
+  scanner inet,
+  UNIQUE NULLS NOT DISTINCT (gate, scanner));
+INSERT INTO scans (gate, scanner) VALUES (21, '10.0.0.7/24'), (21, NULL), (NULL, '::1');

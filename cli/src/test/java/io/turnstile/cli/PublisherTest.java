@@ -84,6 +84,21 @@ final class PublisherTest {
   }
 
   @Test
+  void omitsGeneratedColumnsAsCopyDoes() throws Exception {
+    execute("ALTER TABLE t ADD size int GENERATED ALWAYS AS (length(v)) STORED");
+    FeedClient feed = publishAndStream();
+    execute("INSERT INTO t VALUES (1, 'abcdefg')");
+    assertThat(feed.readChanges())
+        .singleElement()
+        .asString()
+        .contains("abcdefg")
+        .doesNotContain("7");
+    assertThat(clients.runPsql("COPY t TO STDOUT")).isEqualTo("1\tabcdefg\n");
+    assertThat(clients.runClient("psql", "-c", "COPY t (size) TO STDOUT").toString())
+        .contains("is a generated column");
+  }
+
+  @Test
   void deliversEachOperationInStatementOrder() throws Exception {
     execute("CREATE UNIQUE INDEX ON t (v)");
     FeedClient feed = publishAndStream();

@@ -19,7 +19,7 @@ public final class TokenStream {
   /** The words that begin or continue the name of a feature, but cannot end it. */
   private static final Set<String> INCOMPLETE_KEYWORDS =
       Set.of(
-          ("access always attach cluster constraint data default detach disable enable event force foreign global import level local materialized no procedural reassign recursive refresh replica row search security set temp temporary text trusted unlogged without")
+          "access always attach cluster constraint data default detach disable enable event force foreign global import level local materialized no procedural reassign recursive refresh replica row search security set temp temporary text trusted unlogged without"
               .split(" "));
 
   /** Bounds the height of the syntax tree, and with it the stack depth of every later phase. */

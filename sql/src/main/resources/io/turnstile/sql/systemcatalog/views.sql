@@ -86,8 +86,15 @@ SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname
   a.attnum::name AS dtd_identifier,
   (CASE a.attidentity WHEN '' THEN 'NO' ELSE 'YES' END)::varchar(3) AS is_identity,
   (CASE a.attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END)::varchar AS identity_generation,
-  s.seqstart::varchar AS identity_start, s.seqincrement::varchar AS identity_increment,
-  s.seqmax::varchar AS identity_maximum, s.seqmin::varchar AS identity_minimum, 'NO'::varchar(3) AS identity_cycle,
+  CASE WHEN a.attidentity <> '' THEN (SELECT seqstart::varchar FROM pg_sequence
+    WHERE seqrelid = pg_get_serial_sequence(c.oid::regclass::text, a.attname)::regclass::oid) END AS identity_start,
+  CASE WHEN a.attidentity <> '' THEN (SELECT seqincrement::varchar FROM pg_sequence
+    WHERE seqrelid = pg_get_serial_sequence(c.oid::regclass::text, a.attname)::regclass::oid) END AS identity_increment,
+  CASE WHEN a.attidentity <> '' THEN (SELECT seqmax::varchar FROM pg_sequence
+    WHERE seqrelid = pg_get_serial_sequence(c.oid::regclass::text, a.attname)::regclass::oid) END AS identity_maximum,
+  CASE WHEN a.attidentity <> '' THEN (SELECT seqmin::varchar FROM pg_sequence
+    WHERE seqrelid = pg_get_serial_sequence(c.oid::regclass::text, a.attname)::regclass::oid) END AS identity_minimum,
+  'NO'::varchar(3) AS identity_cycle,
   (CASE a.attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END)::varchar AS is_generated,
   (CASE a.attgenerated WHEN 's' THEN pg_get_expr(d.adbin, d.adrelid) END)::varchar AS generation_expression,
   (CASE WHEN c.relkind = 'r' AND n.nspname <> 'pg_catalog' THEN 'YES' ELSE 'NO' END)::varchar(3) AS is_updatable
@@ -97,8 +104,6 @@ JOIN pg_namespace n ON n.oid = c.relnamespace
 JOIN pg_type t ON t.oid = a.atttypid
 JOIN pg_namespace tn ON tn.oid = t.typnamespace
 LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
-LEFT JOIN pg_sequence s ON s.seqrelid = CASE WHEN a.attidentity <> ''
-  THEN pg_get_serial_sequence(format('%I.%I', n.nspname, c.relname), a.attname)::regclass::oid END
 WHERE c.relkind IN ('r', 'v');
 
 information_schema.sequences
@@ -183,6 +188,11 @@ pg_catalog.pg_stat_database_conflicts
 SELECT oid AS datid, datname, 0::int8 AS confl_tablespace, 0::int8 AS confl_lock, 0::int8 AS confl_snapshot,
   0::int8 AS confl_bufferpin, 0::int8 AS confl_deadlock
 FROM pg_database;
+
+pg_catalog.pg_stat_user_indexes
+SELECT c.oid AS relid, i.oid AS indexrelid, n.nspname AS schemaname, c.relname, i.relname AS indexrelname
+FROM pg_class c JOIN pg_index x ON x.indrelid = c.oid JOIN pg_class i ON i.oid = x.indexrelid
+JOIN pg_namespace n ON n.oid = c.relnamespace;
 
 pg_catalog.pg_stat_bgwriter
 SELECT 0::int8 AS checkpoints_timed, 0::int8 AS checkpoints_req, 0::float8 AS checkpoint_write_time,
