@@ -13,7 +13,6 @@ import io.turnstile.sql.session.Session;
 import io.turnstile.sql.session.TransactionStatus;
 import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -146,14 +145,13 @@ final class ExtendedQueryHandler {
     if (portalName.isEmpty()) {
       removePortal(portalName);
     }
+    long heapBytes = message.estimateHeapBytes();
+    for (Object parameter : parameters) {
+      heapBytes += MemoryPool.estimateExpansionBytes(parameter);
+    }
     var bound =
         new BoundStatement(
-            statement,
-            parameters,
-            resultFormats,
-            message.estimateHeapBytes()
-                + Arrays.stream(parameters).mapToLong(MemoryPool::estimateExpansionBytes).sum(),
-            session.getLastSavepointNumber());
+            statement, parameters, resultFormats, heapBytes, session.getLastSavepointNumber());
     portals.add(portalName, bound, SqlState.DUPLICATE_CURSOR);
     statements.retain(statement);
     executor.addUndoAction(portalCleanup);

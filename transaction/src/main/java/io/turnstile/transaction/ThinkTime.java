@@ -2,14 +2,21 @@ package io.turnstile.transaction;
 
 import java.util.OptionalLong;
 
-/** Measures the time from a client's commit to its request for the next one. Thread-safe. */
+/**
+ * Measures the time between two waits of a client's transactions, such as for a lock and for a
+ * commit. Thread-safe.
+ */
 public final class ThinkTime {
-  private volatile OptionalLong lastCommitEndNanos = OptionalLong.empty();
+  private volatile OptionalLong startNanos = OptionalLong.empty();
 
-  /** Returns the think time before this commit, or empty if it is the client's first. */
-  public OptionalLong recordCommit(long startNanos, long endNanos) {
-    OptionalLong previous = lastCommitEndNanos;
-    lastCommitEndNanos = OptionalLong.of(endNanos);
-    return previous.isEmpty() ? previous : OptionalLong.of(startNanos - previous.getAsLong());
+  /** Follows a wait. */
+  public void startAt(long nowNanos) {
+    startNanos = OptionalLong.of(nowNanos);
+  }
+
+  /** Returns the time since the client's last wait, or empty before the first. */
+  public OptionalLong measureUntil(long nowNanos) {
+    OptionalLong start = startNanos;
+    return start.isEmpty() ? start : OptionalLong.of(nowNanos - start.getAsLong());
   }
 }

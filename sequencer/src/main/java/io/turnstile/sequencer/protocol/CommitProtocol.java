@@ -78,8 +78,8 @@ public final class CommitProtocol {
    * @param appliedPosition the applied watermark of a serving origin, or 0
    * @param sentBytes the session's total, this call included
    * @param isAcknowledgmentDue whether the origin needs {@link Replies#receivedCallCount} at once
-   * @param thinkTimeMicros the recent mean time from a client's commit to its request for the next
-   *     one, or 0 if it is unknown
+   * @param thinkTimeMicros the recent mean time between two waits of a client, or 0 if it is
+   *     unknown
    */
   public record Requests(
       SessionId sessionId,

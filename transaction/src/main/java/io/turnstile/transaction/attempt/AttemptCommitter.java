@@ -215,13 +215,7 @@ final class AttemptCommitter {
     } else if (attempt.getSnapshot().isProvisional()) {
       statistics.unappliedReadCommitCount.increment();
     }
-    long endNanos = context.getNowNanos();
-    context.commitLatencyNanos().accept(endNanos - startNanos);
-    attempt
-        .history()
-        .thinkTime()
-        .recordCommit(startNanos, endNanos)
-        .ifPresent(attempt.services().client()::addThinkTime);
+    context.commitLatencyNanos().accept(context.getNowNanos() - startNanos);
   }
 
   private void endCommit(@Nullable Throwable failure) {

@@ -10,7 +10,9 @@ import io.turnstile.transaction.ClientHistory;
 import io.turnstile.transaction.CommandView;
 import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.Origin;
+import io.turnstile.transaction.OriginContext;
 import io.turnstile.transaction.PinnedView;
+import io.turnstile.transaction.ThinkTime;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.contention.ContentionPolicy;
 import io.turnstile.transaction.snapshot.Keys;
@@ -499,7 +501,18 @@ public final class OriginTransaction implements Transaction {
               lifecycle.checkActive();
               return action.get();
             });
+    if (!call.isDone()) {
+      call = measureThinkTime(call);
+    }
     lastCall = call;
     return call;
+  }
+
+  private <T extends @Nullable Object> CompletableFuture<T> measureThinkTime(
+      CompletableFuture<T> call) {
+    ThinkTime thinkTime = attempt.history().thinkTime();
+    OriginContext context = services.context();
+    thinkTime.measureUntil(context.getNowNanos()).ifPresent(services.client()::addThinkTime);
+    return call.whenComplete((_, _) -> thinkTime.startAt(context.getNowNanos()));
   }
 }

@@ -182,7 +182,7 @@ public final class CommitClient implements SessionClient.Listener {
     return pending.outcome;
   }
 
-  /** Records the time from a client's commit to its request for the next one. */
+  /** Records the time between two waits of one client. */
   public void addThinkTime(long thinkTimeNanos) {
     long sampleMicros = Math.min(thinkTimeNanos / 1000, MAX_THINK_TIME_MICROS);
     long meanMicros = thinkTimeMicros;
