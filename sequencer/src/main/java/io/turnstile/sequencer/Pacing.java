@@ -15,8 +15,8 @@ final class Pacing {
   private static final long MAX_INTERVAL_NANOS_PER_BUSY_ORIGIN = 150_000;
 
   /**
-   * Between those bounds the interval follows the clients' think time. Clients that commit back to
-   * back lose throughput with each delay, and others lose only that latency.
+   * Up to that bound the interval follows the clients' think time. Clients that commit back to back
+   * lose throughput with each delay, and others lose only that latency.
    */
   private static final int BATCHES_PER_THINK_TIME = 12;
 
@@ -53,25 +53,31 @@ final class Pacing {
 
   /** Returns the least time from a batch of {@code recordCount} records to the next. */
   long getBatchIntervalNanos(int recordCount) {
-    return getFullIntervalNanos()
-        * Math.min(recordCount, FULL_INTERVAL_RECORD_COUNT)
-        / FULL_INTERVAL_RECORD_COUNT;
+    return Math.max(
+        getThinkIntervalNanos(),
+        getLatencyIntervalNanos()
+            * Math.min(recordCount, FULL_INTERVAL_RECORD_COUNT)
+            / FULL_INTERVAL_RECORD_COUNT);
   }
 
   /** Returns the least time between two calls of an origin that awaits replies. */
   long getCallIntervalNanos() {
     return Math.min(
-        getFullIntervalNanos() * busyOriginCount / CALLS_PER_BATCH, MAX_CALL_INTERVAL_NANOS);
+        getBatchIntervalNanos(FULL_INTERVAL_RECORD_COUNT) * busyOriginCount / CALLS_PER_BATCH,
+        MAX_CALL_INTERVAL_NANOS);
   }
 
-  private long getFullIntervalNanos() {
+  private long getLatencyIntervalNanos() {
     return Math.min(
         Math.max(
             commitLatencyNanos / BATCHES_PER_COMMIT_LATENCY,
-            Math.clamp(
-                thinkTimeNanos / BATCHES_PER_THINK_TIME,
-                busyOriginCount * MIN_INTERVAL_NANOS_PER_BUSY_ORIGIN,
-                busyOriginCount * MAX_INTERVAL_NANOS_PER_BUSY_ORIGIN)),
+            busyOriginCount * MIN_INTERVAL_NANOS_PER_BUSY_ORIGIN),
         MAX_BATCH_INTERVAL_NANOS);
+  }
+
+  private long getThinkIntervalNanos() {
+    return Math.min(
+        thinkTimeNanos / BATCHES_PER_THINK_TIME,
+        Math.min(busyOriginCount * MAX_INTERVAL_NANOS_PER_BUSY_ORIGIN, MAX_BATCH_INTERVAL_NANOS));
   }
 }
