@@ -250,7 +250,7 @@ final class OriginSession {
             new Replies(
                 true, nextSequenceNumber, callIntervalMicros, credit, progress, readyReplies));
     readyReplies = new ArrayList<>();
-    while (heldCalls.size() > CommitProtocol.MAX_HELD_CALL_COUNT) {
+    while (heldCalls.size() > CommitProtocol.HELD_CALL_COUNT) {
       heldCalls
           .removeFirst()
           .complete(

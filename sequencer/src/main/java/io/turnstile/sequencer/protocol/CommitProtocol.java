@@ -17,12 +17,6 @@ import java.util.List;
 public final class CommitProtocol {
   public static final int HELD_CALL_COUNT = 3;
 
-  /**
-   * Empty calls up to this count share the packet of a call with operations. The next replies then
-   * need no replacement, so calls can be rarer than replies.
-   */
-  public static final int MAX_HELD_CALL_COUNT = 5;
-
   /** The sequencer answers a held call at least this often. */
   public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
 

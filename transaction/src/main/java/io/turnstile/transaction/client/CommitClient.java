@@ -345,8 +345,7 @@ public final class CommitClient implements SessionClient.Listener {
       }
     }
     quorumCommits.handleProgress(replies.progress());
-    // A call that is half due leaves now, which saves the timer's wake-up.
-    if (sessionClient.isCallDue() || getSendDelayNanos() <= callIntervalNanos / 2) {
+    if (sessionClient.isCallDue()) {
       sendSubmitted();
     } else if (!sendQueue.isEmpty()) {
       sendUnsent();
@@ -396,20 +395,13 @@ public final class CommitClient implements SessionClient.Listener {
   }
 
   private void scheduleSend() {
-    long delayNanos = getSendDelayNanos();
-    if (delayNanos > 0) {
+    long delayNanos = nextSendNanos - context.getNowNanos();
+    if (delayNanos > 0 && !(awaitingReply.isEmpty() && quorumCommits.isEmpty())) {
       cancelSendTimer();
       sendTimer = context.eventLoop().schedule(Duration.ofNanos(delayNanos), this::sendSubmitted);
     } else {
       sendSubmitted();
     }
-  }
-
-  /** Only an origin that awaits replies lets operations accumulate. */
-  private long getSendDelayNanos() {
-    return awaitingReply.isEmpty() && quorumCommits.isEmpty()
-        ? 0
-        : nextSendNanos - context.getNowNanos();
   }
 
   private void cancelSendTimer() {
@@ -470,7 +462,6 @@ public final class CommitClient implements SessionClient.Listener {
     }
     nextSendNanos = context.getNowNanos() + callIntervalNanos;
     sessionClient.send(requests, sizeBytes);
-    sessionClient.sendSpareCalls();
     return true;
   }
 

@@ -178,11 +178,6 @@ final class SessionClient {
         failure -> abandonSession(current, String.valueOf(failure.getMessage())));
   }
 
-  /** Follows {@link #send}. See {@link CommitProtocol#MAX_HELD_CALL_COUNT}. */
-  void sendSpareCalls() {
-    replenishCalls(Objects.requireNonNull(session), CommitProtocol.MAX_HELD_CALL_COUNT);
-  }
-
   private void handleView(Membership view) {
     if (session != null && view.term() > session.id.term()) {
       abandonSession(session, "term=" + view.term() + " has started");
@@ -257,7 +252,7 @@ final class SessionClient {
         opening.isOpen = true;
         backoffMillis = MIN_BACKOFF_MILLIS;
         listener.onSessionOpened(opening.id.term(), opened.epochStartPosition());
-        replenishCalls(opening, CommitProtocol.HELD_CALL_COUNT);
+        replenishCalls(opening);
       }
       case OpenResponse.Unavailable _ -> abandonSession(opening, "the node does not lead");
       case OpenResponse.Fenced fenced -> fenceProcess(fenced.reason());
@@ -272,14 +267,14 @@ final class SessionClient {
       source.outstandingCallCount--;
       source.window.acknowledgeCalls(replies.receivedCallCount(), clock.getMonotonicNanos());
       listener.onReplies(replies);
-      replenishCalls(source, CommitProtocol.HELD_CALL_COUNT);
+      replenishCalls(source);
     } else {
       abandonSession(source, "the sequencer closed it");
     }
   }
 
-  private void replenishCalls(Session current, int callCount) {
-    while (current.outstandingCallCount < callCount) {
+  private void replenishCalls(Session current) {
+    while (current.outstandingCallCount < CommitProtocol.HELD_CALL_COUNT) {
       send(List.of(), 0);
     }
   }
