@@ -90,6 +90,21 @@ final class RoundTripTest {
     assertThat(statistics.getReadIndexCount()).isOne();
   }
 
+  @Test
+  void prefetchedReadIndexLeavesWithTheLockRequestOrWhenItIsNeeded() {
+    Transaction locking = cluster.beginValidated(1, history);
+    locking.prefetchReadIndex();
+    assertThat(statistics.getReadIndexCount()).isZero();
+    simulation.await(locking.lock(List.of(FIRST_KEY), true));
+    assertThat(statistics.getReadIndexCount()).isOne();
+
+    Transaction reading = cluster.beginValidated(1, ClientHistory.create(_ -> true));
+    reading.prefetchReadIndex();
+    CompletableFuture<Boolean> isCurrent = reading.awaitPrefetchedReadIndex();
+    assertThat(statistics.getReadIndexCount()).isEqualTo(2);
+    assertThat(simulation.await(isCurrent)).isTrue();
+  }
+
   private void commitOwnWrite(Consumer<Transaction> body) {
     Transaction transaction = cluster.beginValidated(1, history);
     body.accept(transaction);

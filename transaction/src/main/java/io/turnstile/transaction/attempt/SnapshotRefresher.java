@@ -20,6 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves one attempt to newer snapshots, by repeating its reads there. */
 final class SnapshotRefresher {
+  /** A read index that is requested once {@code trigger} is complete. */
+  private record Prefetch(CompletableFuture<Void> trigger, CompletableFuture<Long> readIndex) {
+    CompletableFuture<Long> requestNow() {
+      trigger.complete(null);
+      return readIndex;
+    }
+  }
+
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
   private static final CompletableFuture<Boolean> TRUE = CompletableFuture.completedFuture(true);
 
@@ -38,7 +46,7 @@ final class SnapshotRefresher {
   /** The first keys that the attempt has locked. Their writes may have been rolled back. */
   private final List<byte[]> lockedKeys = new ArrayList<>(0);
 
-  private @Nullable CompletableFuture<Long> prefetchedReadIndex;
+  private @Nullable Prefetch prefetchedReadIndex;
   private volatile boolean isSnapshotStrict;
   private volatile boolean isCanceled;
   private volatile boolean hasSlowReads;
@@ -92,9 +100,15 @@ final class SnapshotRefresher {
     return prefetchedReadIndex != null;
   }
 
+  /**
+   * The statement's lock request waits for the origin's next call, so the read index does too, and
+   * shares its round with the other statements of that call.
+   */
   void prefetchReadIndex() {
     if (!isSnapshotStrict) {
-      prefetchedReadIndex = readIndexes.get();
+      var trigger = new CompletableFuture<Void>();
+      prefetchedReadIndex = new Prefetch(trigger, trigger.thenCompose(_ -> readIndexes.get()));
+      attempt.services().client().completeAtNextCall(trigger);
     }
   }
 
@@ -103,7 +117,7 @@ final class SnapshotRefresher {
     if (prefetchedReadIndex == null) {
       return TRUE;
     }
-    return makeCancelable(prefetchedReadIndex, _ -> {})
+    return makeCancelable(prefetchedReadIndex.requestNow(), _ -> {})
         .thenCompose(
             position -> {
               attempt.remote().requireAtLeast(position);
@@ -133,7 +147,7 @@ final class SnapshotRefresher {
     if (prefetchedReadIndex == null) {
       return refresh(attempt.remote().getRequiredPosition());
     }
-    return makeCancelable(prefetchedReadIndex, _ -> {})
+    return makeCancelable(prefetchedReadIndex.requestNow(), _ -> {})
         .thenCompose(
             position -> refresh(Math.max(position, attempt.remote().getRequiredPosition())))
         .thenRun(this::markStrict);

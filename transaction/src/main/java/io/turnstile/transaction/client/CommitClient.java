@@ -42,9 +42,9 @@ import org.jspecify.annotations.Nullable;
  * Sends a node's operations to the sequencer in batches, and carries them across sessions. A commit
  * whose session ended is sent again only after the change log has shown that it was not logged.
  *
- * <p>Methods are thread-safe. The event loop owns all state but {@code submitted}, and completes
- * the futures. It shares no monitor with the submitters, because it preempts them when they wake
- * it.
+ * <p>Methods are thread-safe. The event loop owns all state but the concurrent queues, and
+ * completes the futures. It shares no monitor with the submitters, because it preempts them when
+ * they wake it.
  */
 public final class CommitClient implements SessionClient.Listener {
   /** How long an operation waits for a session, or for the scan that resolves it. */
@@ -86,6 +86,7 @@ public final class CommitClient implements SessionClient.Listener {
   private final CommitResolver resolver;
   private final CloneDetector cloneDetector;
   private final Queue<PendingOperation> submitted = new ConcurrentLinkedQueue<>();
+  private final Queue<CompletableFuture<Void>> callWaiters = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isSendScheduled = new AtomicBoolean();
   private final ReadIndexRounds readIndexRounds;
   private final QuorumCommits quorumCommits;
@@ -241,6 +242,11 @@ public final class CommitClient implements SessionClient.Listener {
   /** Returns a read index obtained after this call. */
   public CompletableFuture<Long> requestReadIndex() {
     return readIndexRounds.requestReadIndex();
+  }
+
+  /** Completes {@code waiter} with the next call, which it does not cause. */
+  public void completeAtNextCall(CompletableFuture<Void> waiter) {
+    callWaiters.add(waiter);
   }
 
   /** Like {@link #requestReadIndex}, but through the session, as a commit goes. */
@@ -419,6 +425,9 @@ public final class CommitClient implements SessionClient.Listener {
       sendQueue.addLast(pending);
     }
     sendUnsent();
+    for (CompletableFuture<Void> waiter; (waiter = callWaiters.poll()) != null; ) {
+      waiter.complete(null);
+    }
   }
 
   private void sendUnsent() {
