@@ -23,7 +23,6 @@ final class ExtendedQueryHandler {
   private static final class Statement extends NamedObjects.Entry {
     final PreparedCommand command;
     final int[] parameterOids;
-    final HandoffPredictor handoffs = new HandoffPredictor();
 
     /**
      * Set if the reply to its Parse or Close was discarded. Some drivers then assume that the
@@ -246,14 +245,12 @@ final class ExtendedQueryHandler {
     }
     session.prefetchSnapshot(bound.command, isSyncNext);
     return () -> {
-      bound.statement.handoffs.startExecution();
       Portal portal =
           startPortal(
               bound, () -> session.execute(bound.command, bound.parameters, isSyncNext, rowLimit));
       return () -> {
         session.finishCommit();
         sendResult(bound, portal, rowLimit, false);
-        bound.statement.handoffs.finishExecution();
         return null;
       };
     };

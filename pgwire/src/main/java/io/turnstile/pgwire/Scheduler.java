@@ -38,11 +38,9 @@ final class Scheduler implements Executor, AutoCloseable {
   private static final long MAX_QUEUE_DELAY_NANOS = 200_000;
 
   /**
-   * The same with a runner for each processor. More only help while the kernel delays some, or
-   * while each handoff leaves its slot unused until the next thread has woken.
+   * Only threads that return from a handoff take the slots beyond the first. They are already
+   * running, whereas a handoff leaves its slot unused until the next thread has woken.
    */
-  private static final long MAX_SATURATED_DELAY_NANOS = 1_000_000;
-
   private static final int SLOTS_PER_PROCESSOR = 8;
 
   /** A task that holds its slot at two consecutive checks loses it. */
@@ -223,8 +221,9 @@ final class Scheduler implements Executor, AutoCloseable {
 
   private void startRunnerIfQueueIsLong(int taskCount) {
     int count = runnerCount.get();
-    long maxDelayNanos = count < processorCount ? MAX_QUEUE_DELAY_NANOS : MAX_SATURATED_DELAY_NANOS;
-    if (taskCount * meanTaskNanos > maxDelayNanos * count && !isThreadRefused.get()) {
+    if (count < processorCount
+        && taskCount * meanTaskNanos > MAX_QUEUE_DELAY_NANOS * count
+        && !isThreadRefused.get()) {
       startRunner();
     }
   }
