@@ -271,6 +271,15 @@ final class LockService {
         position, _ -> session.sendReply(requestId, new Outcome.Success(position)));
   }
 
+  void tryLockKeys(OriginSession session, Operation.TryLock lock) {
+    TransactionState state = session.getTransactions().get(lock.transactionId());
+    if (state != null) {
+      for (long keyHash : omitBeyondCapacity(state, lock.keys().values())) {
+        lockTable.tryAcquire(state.lockOwner, keyHash, LockKind.SPECULATIVE);
+      }
+    }
+  }
+
   void unlockKeys(OriginSession session, Operation.Unlock unlock) {
     TransactionState state = session.getTransactions().get(unlock.transactionId());
     if (state != null) {

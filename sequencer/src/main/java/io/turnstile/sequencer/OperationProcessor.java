@@ -53,6 +53,7 @@ final class OperationProcessor {
       case Operation.Lock lock -> locks.lockKeys(session, requestId, lock);
       case Operation.LockAvailable lock -> locks.lockAvailableKeys(session, requestId, lock);
       case Operation.LockAccesses lock -> locks.lockAccesses(session, requestId, lock);
+      case Operation.TryLock lock -> locks.tryLockKeys(session, lock);
       case Operation.CancelWait cancel -> locks.cancelWait(session, cancel.transactionId());
       case Operation.Unlock unlock -> locks.unlockKeys(session, unlock);
       case Operation.YieldLocks idle -> locks.yieldLocks(session, idle.transactionId());

@@ -26,7 +26,8 @@ public interface TransactionLocks {
    * Like {@link #lock}, for rows that a statement before the last is about to change. While the
    * commit may still precede any output, the locks are postponed until the snapshot becomes strict
    * or another lock is awaited. A bulk change is not locked, and a full lock table omits keys
-   * without an error.
+   * without an error. After the first lock, it does not wait for rows that an earlier statement has
+   * read.
    */
   CompletableFuture<Boolean> lockForWrite(List<byte[]> keys);
 

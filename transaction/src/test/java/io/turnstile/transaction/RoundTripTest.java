@@ -105,6 +105,59 @@ final class RoundTripTest {
     assertThat(simulation.await(isCurrent)).isTrue();
   }
 
+  @Test
+  void laterWriteOfARowThatWasReadLocksItWithoutAReply() {
+    Transaction block = beginAndLockFirstRow();
+    Transaction.Savepoint savepoint = block.createSavepoint();
+
+    assertThat(block.lockForWrite(List.of(SECOND_KEY))).isCompletedWithValue(true);
+
+    simulation.runFor(Duration.ofMillis(50));
+    Transaction other = cluster.beginStrict(2);
+    cluster.assertFails(other.lock(List.of(SECOND_KEY), false), Reason.LOCK_NOT_AVAILABLE);
+    block.rollbackTo(savepoint);
+    simulation.await(block.confirmRelease());
+    simulation.await(other.lock(List.of(SECOND_KEY), false));
+  }
+
+  @Test
+  void commitWaitsForTheHolderOfARowThatWasNotAwaited() {
+    Transaction holder = cluster.beginStrict(2);
+    simulation.await(holder.lock(List.of(SECOND_KEY), true));
+    Transaction block = beginAndLockFirstRow();
+    assertThat(block.lockForWrite(List.of(SECOND_KEY))).isCompleted();
+    block.put(SECOND_KEY, encodeValue(1));
+
+    CompletableFuture<?> commit = block.commit();
+
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(commit).isNotDone();
+    holder.put(SECOND_KEY, encodeValue(2));
+    simulation.await(holder.commit());
+    cluster.assertFails(commit, Reason.CONFLICT);
+  }
+
+  @Test
+  void writeOfARowThatOnlyItsOwnStatementHasReadAwaitsItsLock() {
+    Transaction block = beginAndLockFirstRow();
+    block.get(createKey(1, 99));
+
+    assertThat(block.lockForWrite(List.of(createKey(1, 99)))).isNotDone();
+  }
+
+  /** Reads both rows in one statement, and starts to write in the next. */
+  private Transaction beginAndLockFirstRow() {
+    Transaction block = cluster.beginStrict(1);
+    block.startStatement(1);
+    block.get(FIRST_KEY);
+    block.get(SECOND_KEY);
+    block.startStatement(2);
+    CompletableFuture<Boolean> firstLock = block.lockForWrite(List.of(FIRST_KEY));
+    assertThat(firstLock).isNotDone();
+    simulation.await(firstLock);
+    return block;
+  }
+
   private void commitOwnWrite(Consumer<Transaction> body) {
     Transaction transaction = cluster.beginValidated(1, history);
     body.accept(transaction);

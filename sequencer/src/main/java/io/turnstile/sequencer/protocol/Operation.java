@@ -127,4 +127,7 @@ public sealed interface Operation {
    * stagedWrites}. Precedes a commit whose staged keys are too many for its own message.
    */
   record AwaitStagedKeys(long transactionId, StagedWrites stagedWrites) implements Operation {}
+
+  /** Adds the free {@code keys} to the locks of a transaction that has some. Has no outcome. */
+  record TryLock(long transactionId, KeyHashes keys) implements Operation {}
 }

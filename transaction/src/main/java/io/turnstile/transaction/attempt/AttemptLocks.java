@@ -80,6 +80,12 @@ final class AttemptLocks {
       // Once its writes are staged, the whole statement would have to run again.
       return refresher.awaitPrefetchedReadIndex();
     }
+    // A wait cannot save a transaction whose client has seen the row, so only the commit waits.
+    if (refresher.isSnapshotStrict()
+        && keys.stream().allMatch(attempt.reads()::wasReadByEarlierStatement)
+        && remote.tryLockWithoutReply(keys)) {
+      return TRUE;
+    }
     if (refresher.isSnapshotStrict() || refresher.hasPrefetchedReadIndex()) {
       return lockKeys(sortKeys(keys), true, LockKind.WRITE);
     }

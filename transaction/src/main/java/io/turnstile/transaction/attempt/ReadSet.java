@@ -34,6 +34,7 @@ public final class ReadSet {
   private static final int MAX_CACHED_VALUE_BYTES = 256 << 10;
   private static final int READ_SLICE_BYTES = 1 << 20;
   private static final int MAX_RETAINED_READ_COUNT = 4096;
+  private static final int MAX_SEARCHED_READ_COUNT = 256;
 
   /** One recorded read. */
   sealed interface Read {
@@ -281,6 +282,7 @@ public final class ReadSet {
   private final List<Read> reads = new ArrayList<>();
   private final Map<Long, PointRead> pointsByHash = new HashMap<>();
   private final Map<Long, ExistenceRead> existencesByHash = new HashMap<>();
+  private int statementReadIndex;
   private long truncationCount;
   private long heapBytes;
   private long cachedValueBytes;
@@ -305,6 +307,7 @@ public final class ReadSet {
   }
 
   void startStatement(long statementId) {
+    statementReadIndex = reads.size();
     while (!statementStarts.isEmpty()
         && statementStarts.getLast().firstReadIndex() >= reads.size()) {
       statementStarts.removeLast();
@@ -331,6 +334,20 @@ public final class ReadSet {
       }
     }
     return OptionalLong.empty();
+  }
+
+  /** Returns whether one of the first reads, from before the running statement, has {@code key}. */
+  boolean wasReadByEarlierStatement(byte[] key) {
+    for (int i = Math.min(statementReadIndex, Math.min(reads.size(), MAX_SEARCHED_READ_COUNT)) - 1;
+        i >= 0;
+        i--) {
+      Read read = reads.get(i);
+      KeyRange range = isValueRead(read) ? read.getPassedRange() : null;
+      if (range != null && range.contains(key)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isValueRead(Read read) {

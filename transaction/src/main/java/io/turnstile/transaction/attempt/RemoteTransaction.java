@@ -227,6 +227,21 @@ public final class RemoteTransaction {
     }
   }
 
+  /** Locks those of {@code keys} that are free, without a reply. False if it has no other lock. */
+  boolean tryLockWithoutReply(List<byte[]> keys) {
+    if (getKeyLockCount() == 0 || hasYielded) {
+      return false;
+    }
+    KeyHashes hashes =
+        KeyHashes.ofKeys(
+            keys.stream().filter(key -> needsLockRequest(key, LockKind.WRITE)).toList());
+    if (hashes.values().length > 0) {
+      keyLocks.addRequested(hashes.values());
+      client.sendDeferred(new Operation.TryLock(id, hashes));
+    }
+    return true;
+  }
+
   /** Returns a lower bound of the indexes that {@code hashes} have once they are locked. */
   private int findFirstLockIndex(long[] hashes) {
     return Arrays.stream(hashes).anyMatch(keyLocks::wasRequested) ? 0 : getKeyLockCount();

@@ -56,6 +56,7 @@ public final class CommitClient implements SessionClient.Listener {
    */
   private static final int MAX_LOST_SESSION_COUNT = 4;
 
+  private static final Duration MAX_DEFERRAL = Duration.ofMillis(5);
   private static final Duration LOG_RESET_RETRY_DELAY = Duration.ofMillis(100);
 
   private static final long ANY_RECOVERY_COUNT = -1;
@@ -87,6 +88,7 @@ public final class CommitClient implements SessionClient.Listener {
   private final CloneDetector cloneDetector;
   private final Queue<PendingOperation> submitted = new ConcurrentLinkedQueue<>();
   private final Queue<CompletableFuture<Void>> callWaiters = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isDeferredSendScheduled = new AtomicBoolean();
   private final AtomicBoolean isSendScheduled = new AtomicBoolean();
   private final ReadIndexRounds readIndexRounds;
   private final QuorumCommits quorumCommits;
@@ -195,6 +197,22 @@ public final class CommitClient implements SessionClient.Listener {
     enqueue(operation, ANY_RECOVERY_COUNT);
     if (operation instanceof Operation.Release release) {
       lockChains.passOn(release.transactionId(), List.of());
+    }
+  }
+
+  /** Like {@link #sendOneWay}, but in the next call, or after {@link #MAX_DEFERRAL}. */
+  public void sendDeferred(Operation operation) {
+    submitted.add(new PendingOperation(operation, ANY_RECOVERY_COUNT, context.getNowNanos()));
+    if (!isDeferredSendScheduled.getAndSet(true)) {
+      var _ =
+          context
+              .eventLoop()
+              .schedule(
+                  MAX_DEFERRAL,
+                  () -> {
+                    isDeferredSendScheduled.set(false);
+                    sendSubmitted();
+                  });
     }
   }
 

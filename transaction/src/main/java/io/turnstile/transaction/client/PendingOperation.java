@@ -71,6 +71,7 @@ final class PendingOperation {
   boolean hasOutcome() {
     return !(operation instanceof Operation.Release
         || operation instanceof Operation.Unlock
+        || operation instanceof Operation.TryLock
         || operation instanceof Operation.CancelWait
         || operation instanceof Operation.YieldLocks);
   }
