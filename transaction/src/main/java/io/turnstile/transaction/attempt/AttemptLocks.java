@@ -153,10 +153,14 @@ final class AttemptLocks {
   }
 
   CompletableFuture<Transaction.Selection> lockAvailable(
-      List<byte[]> candidateKeys, int count, long readPosition) {
+      List<byte[]> candidateKeys, int count, long readPosition, boolean isStrict) {
     hasRequestedLocks = true;
     attempt.lifecycle().limitDuration();
-    return remote.lockAvailable(candidateKeys, count, readPosition);
+    return isStrict
+        ? remote.lockAvailable(candidateKeys, count, readPosition)
+        : remote
+            .prefetchAvailable(candidateKeys, count, readPosition)
+            .thenApply(_ -> new Transaction.Selection(List.of(), List.of()));
   }
 
   CompletableFuture<Void> lockRelations(Set<Long> requestedIds) {

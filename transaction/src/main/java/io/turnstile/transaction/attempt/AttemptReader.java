@@ -28,7 +28,7 @@ final class AttemptReader {
   /** Locks like {@link Transaction#lockAvailable}, for keys that were read at a given position. */
   interface CandidateLocker {
     CompletableFuture<Selection> lockAvailable(
-        List<byte[]> candidateKeys, int count, long readPosition);
+        List<byte[]> candidateKeys, int count, long readPosition, boolean isStrict);
   }
 
   /** A reader that lasts for hours must not keep the writers' memory. */
@@ -130,7 +130,9 @@ final class AttemptReader {
   }
 
   PinnedView pinSnapshot(WriteSet.@Nullable Mark end) {
-    requireStrictSnapshot();
+    if (!refresher.hasPrefetchedReadIndex()) {
+      requireStrictSnapshot();
+    }
     return new SnapshotView(lifecycle.pinSnapshot(), end);
   }
 
@@ -299,9 +301,16 @@ final class AttemptReader {
     private final Snapshot snapshot;
     private final WriteSet.@Nullable Mark end;
 
+    private final boolean isStrict = refresher.isSnapshotStrict();
+
     SnapshotView(Snapshot snapshot, WriteSet.@Nullable Mark end) {
       this.snapshot = snapshot;
       this.end = end;
+    }
+
+    @Override
+    public boolean isStrict() {
+      return isStrict;
     }
 
     private Snapshot getSnapshot() {
@@ -321,7 +330,7 @@ final class AttemptReader {
 
     @Override
     public CompletableFuture<Selection> lockAvailable(List<byte[]> candidateKeys, int count) {
-      return locker.lockAvailable(candidateKeys, count, snapshot.getPosition());
+      return locker.lockAvailable(candidateKeys, count, snapshot.getPosition(), isStrict);
     }
 
     @Override

@@ -241,6 +241,7 @@ public final class OriginTransaction implements Transaction {
   public void startStatement(long newStatementId) {
     statementId = newStatementId;
     reads.startStatement(newStatementId);
+    remote.discardPrefetchedLocks();
   }
 
   @Override
@@ -264,15 +265,15 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public CompletableFuture<Selection> lockAvailable(List<byte[]> candidateKeys, int count) {
-    return lockAvailable(candidateKeys, count, getSnapshotPosition());
+    return lockAvailable(candidateKeys, count, getSnapshotPosition(), true);
   }
 
   private CompletableFuture<Selection> lockAvailable(
-      List<byte[]> candidateKeys, int count, long readPosition) {
+      List<byte[]> candidateKeys, int count, long readPosition, boolean isStrict) {
     return runWhileActive(
         () -> {
           reserveLockMemory();
-          return locks.lockAvailable(candidateKeys, count, readPosition);
+          return locks.lockAvailable(candidateKeys, count, readPosition, isStrict);
         });
   }
 
@@ -368,6 +369,14 @@ public final class OriginTransaction implements Transaction {
   @Override
   public void prefetchReadIndex() {
     refresher.prefetchReadIndex();
+  }
+
+  @Override
+  public boolean tryPrefetchReadIndex() {
+    if (!refresher.hasPrefetchedReadIndex()) {
+      refresher.prefetchReadIndex();
+    }
+    return refresher.hasPrefetchedReadIndex();
   }
 
   @Override
