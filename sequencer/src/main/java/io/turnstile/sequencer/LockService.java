@@ -201,30 +201,23 @@ final class LockService {
     long[] candidates = lock.candidates().values();
     List<Integer> indexes = new ArrayList<>();
     List<Integer> changedIndexes = new ArrayList<>();
-    List<Long> changePositions = new ArrayList<>();
     for (int i = 0; i < candidates.length && indexes.size() < lock.count(); i++) {
       if (lockTable.isLockedByOther(candidates[i], state.lockOwner)) {
         continue;
       }
-      long position = checker.findLastWrite(candidates[i], lock.snapshotPosition());
-      if (position <= lock.snapshotPosition()) {
+      if (!checker.hasWriteAfter(candidates[i], lock.snapshotPosition())) {
         lockTable.tryAcquire(state.lockOwner, candidates[i], LockKind.EXPLICIT);
         indexes.add(i);
       } else {
         changedIndexes.add(i);
-        changePositions.add(position);
       }
-    }
-    if (indexes.size() == lock.count()
-        && !indexes.isEmpty()
-        && indexes.getLast() >= Outcome.Selected.MAX_REPORTED_INDEX) {
-      changedIndexes.clear();
-      changePositions.clear();
     }
     session.sendReply(
         requestId,
         new Outcome.Selected(
-            indexes, changedIndexes, session.getLockEpoch(lock.transactionId()), changePositions));
+            indexes,
+            indexes.size() < lock.count() ? changedIndexes : List.of(),
+            session.getLockEpoch(lock.transactionId())));
   }
 
   void lockAccesses(OriginSession session, long requestId, Operation.LockAccesses lock) {

@@ -1,7 +1,6 @@
 package io.turnstile.sql;
 
 import io.turnstile.sql.executor.SkipLockedQueue;
-import io.turnstile.sql.executor.StaleSnapshotException;
 import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.expression.Frame;
@@ -14,7 +13,6 @@ import io.turnstile.sql.planner.StatementValues;
 import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.transaction.CommandView;
 import io.turnstile.transaction.Transaction;
-import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionView;
 import java.util.ArrayList;
 import java.util.List;
@@ -196,15 +194,7 @@ final class DataStatement implements SqlStatement {
         // Replaces a read index from before the admission.
         transaction.prefetchReadIndex();
       }
-      // The first run then locks rows of the local snapshot while the read index is on its way.
-      boolean isPrefetching =
-          ticket != null
-              && rowCount == StatementResult.ALL_ROWS
-              && ticket.isUncontended()
-              && !changesSession()
-              && !properties.effects().contains(Parser.Effect.SEQUENCE)
-              && transaction.tryPrefetchReadIndex();
-      if (isSkipping && !isPrefetching) {
+      if (isSkipping) {
         context.await(transaction.moveToCurrentSnapshot());
       }
       return StatementRepeater.runStatement(
@@ -213,7 +203,6 @@ final class DataStatement implements SqlStatement {
           isReadOnly(),
           !changesSession() && !properties.effects().contains(Parser.Effect.SET_SEQUENCE_VALUE),
           () -> {
-            boolean hasOldCandidates = isPrefetching && !transaction.isSnapshotStrict();
             PlanResult run = runFactory.get();
             try {
               if (rowCount > 0 && !properties.effects().isEmpty()) {
@@ -223,13 +212,7 @@ final class DataStatement implements SqlStatement {
               return run;
             } catch (RuntimeException e) {
               run.close();
-              // No validation would show that an old candidate has caused the error.
-              throw hasOldCandidates
-                      && !(e instanceof TransactionException)
-                      && !(e instanceof SqlException error
-                          && error.getState() == SqlState.QUERY_CANCELED)
-                  ? new StaleSnapshotException()
-                  : e;
+              throw e;
             }
           });
     }

@@ -7,12 +7,6 @@ import java.util.function.BiPredicate;
 
 /** Reads that are not validated, on a snapshot that stays when its transaction moves to another. */
 public interface PinnedView extends KeyReader, AutoCloseable {
-  /**
-   * If false, {@link #lockAvailable} only prefetches locks, and selects nothing. The statement must
-   * then run again after {@link Transaction#restartFrom}.
-   */
-  boolean isStrict();
-
   /** Like {@link TransactionLocks#lockAvailable}, for candidates that were read from this view. */
   CompletableFuture<Transaction.Selection> lockAvailable(List<byte[]> candidateKeys, int count);
 

@@ -73,9 +73,6 @@ public interface Transaction
    */
   void prefetchReadIndex();
 
-  /** Calls {@link #prefetchReadIndex} unless one is pending; false if the snapshot is strict. */
-  boolean tryPrefetchReadIndex();
-
   /**
    * Moves to a strict snapshot if {@link #prefetchReadIndex} is pending. The result is that of
    * {@link #lock}.

@@ -21,8 +21,7 @@ public interface TransactionView extends KeyReader {
   /**
    * Returns this view on the present snapshot, for the candidates of {@code SKIP LOCKED}. Follows
    * {@link Transaction#moveToCurrentSnapshot}: any later change to a candidate then comes from a
-   * transaction that is concurrent with the statement, which is the reason to skip it. Or it
-   * follows {@link Transaction#tryPrefetchReadIndex}; see {@link PinnedView#isStrict}.
+   * transaction that is concurrent with the statement, which is the reason to skip it.
    */
   PinnedView pinSnapshot();
 

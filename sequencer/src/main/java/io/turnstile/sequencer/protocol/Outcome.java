@@ -38,19 +38,11 @@ public sealed interface Outcome {
   /**
    * The indexes of the candidates that were locked, in ascending order.
    *
-   * @param changedIndexes the candidates that were passed only because they changed after the
-   *     snapshot. Omitted if enough were locked, and the last at {@link #MAX_REPORTED_INDEX} or
-   *     later
-   * @param changePositions the last write of each of those
+   * @param changedIndexes if too few were locked, the first candidates that were passed only
+   *     because they changed after the snapshot
    */
-  record Selected(
-      List<Integer> indexes,
-      List<Integer> changedIndexes,
-      LockEpoch epoch,
-      List<Long> changePositions)
-      implements Outcome {
-    public static final int MAX_REPORTED_INDEX = 64;
-  }
+  record Selected(List<Integer> indexes, List<Integer> changedIndexes, LockEpoch epoch)
+      implements Outcome {}
 
   /** Another transaction holds a lock, and the operation did not wait or its wait was canceled. */
   record LockNotAvailable() implements Outcome {}

@@ -299,8 +299,6 @@ public record LockRows(
     /** How many more candidates than it needs the next request lists. */
     private int spareCount;
 
-    private boolean isPrefetch;
-
     SkippingCursor(Frame frame, PhantomCheck phantoms) {
       super(frame);
       this.phantoms = phantoms;
@@ -327,10 +325,6 @@ public record LockRows(
       List<byte[]> keys = listKeys(batchSize);
       Transaction.Selection selection =
           frame.getContext().await(frame.getPinnedView().lockAvailable(keys, count));
-      if (!frame.getPinnedView().isStrict()) {
-        isPrefetch = true;
-        throw new StaleSnapshotException();
-      }
       selection.changedIndexes().forEach(index -> changedKeys.add(keys.get(index)));
       List<Integer> lockedIndexes = selection.lockedIndexes();
       boolean isFilled = lockedIndexes.size() == count;
@@ -389,9 +383,6 @@ public record LockRows(
     public void close() {
       super.close();
       keyMemory.close();
-      if (isPrefetch) {
-        return;
-      }
       // A moving average. A lost update between threads is harmless.
       skippedCountEstimate.set(
           (7 * skippedCountEstimate.get() + Math.min(skippedKeys.size(), MAX_BATCH_SIZE)) / 8);

@@ -32,11 +32,6 @@ public final class SkipLockedQueue {
       return canShareScan;
     }
 
-    /** Returns whether the first free rows of an older snapshot are likely to be free still. */
-    public boolean isUncontended() {
-      return !canShareScan && !isContended;
-    }
-
     long getArrivalNumber() {
       return arrivalNumber;
     }

@@ -153,14 +153,10 @@ final class AttemptLocks {
   }
 
   CompletableFuture<Transaction.Selection> lockAvailable(
-      List<byte[]> candidateKeys, int count, long readPosition, boolean isStrict) {
+      List<byte[]> candidateKeys, int count, long readPosition) {
     hasRequestedLocks = true;
     attempt.lifecycle().limitDuration();
-    return isStrict
-        ? remote.lockAvailable(candidateKeys, count, readPosition)
-        : remote
-            .prefetchAvailable(candidateKeys, count, readPosition)
-            .thenApply(_ -> new Transaction.Selection(List.of(), List.of()));
+    return remote.lockAvailable(candidateKeys, count, readPosition);
   }
 
   CompletableFuture<Void> lockRelations(Set<Long> requestedIds) {

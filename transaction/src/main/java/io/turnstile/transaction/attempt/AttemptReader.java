@@ -28,7 +28,7 @@ final class AttemptReader {
   /** Locks like {@link Transaction#lockAvailable}, for keys that were read at a given position. */
   interface CandidateLocker {
     CompletableFuture<Selection> lockAvailable(
-        List<byte[]> candidateKeys, int count, long readPosition, boolean isStrict);
+        List<byte[]> candidateKeys, int count, long readPosition);
   }
 
   /** A reader that lasts for hours must not keep the writers' memory. */
@@ -130,9 +130,7 @@ final class AttemptReader {
   }
 
   PinnedView pinSnapshot(WriteSet.@Nullable Mark end) {
-    if (!refresher.hasPrefetchedReadIndex()) {
-      requireStrictSnapshot();
-    }
+    requireStrictSnapshot();
     return new SnapshotView(lifecycle.pinSnapshot(), end);
   }
 
@@ -301,16 +299,9 @@ final class AttemptReader {
     private final Snapshot snapshot;
     private final WriteSet.@Nullable Mark end;
 
-    private final boolean isStrict = refresher.isSnapshotStrict();
-
     SnapshotView(Snapshot snapshot, WriteSet.@Nullable Mark end) {
       this.snapshot = snapshot;
       this.end = end;
-    }
-
-    @Override
-    public boolean isStrict() {
-      return isStrict;
     }
 
     private Snapshot getSnapshot() {
@@ -330,7 +321,7 @@ final class AttemptReader {
 
     @Override
     public CompletableFuture<Selection> lockAvailable(List<byte[]> candidateKeys, int count) {
-      return locker.lockAvailable(candidateKeys, count, snapshot.getPosition(), isStrict);
+      return locker.lockAvailable(candidateKeys, count, snapshot.getPosition());
     }
 
     @Override

@@ -241,7 +241,6 @@ public final class OriginTransaction implements Transaction {
   public void startStatement(long newStatementId) {
     statementId = newStatementId;
     reads.startStatement(newStatementId);
-    remote.discardPrefetchedLocks();
   }
 
   @Override
@@ -265,15 +264,15 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public CompletableFuture<Selection> lockAvailable(List<byte[]> candidateKeys, int count) {
-    return lockAvailable(candidateKeys, count, getSnapshotPosition(), true);
+    return lockAvailable(candidateKeys, count, getSnapshotPosition());
   }
 
   private CompletableFuture<Selection> lockAvailable(
-      List<byte[]> candidateKeys, int count, long readPosition, boolean isStrict) {
+      List<byte[]> candidateKeys, int count, long readPosition) {
     return runWhileActive(
         () -> {
           reserveLockMemory();
-          return locks.lockAvailable(candidateKeys, count, readPosition, isStrict);
+          return locks.lockAvailable(candidateKeys, count, readPosition);
         });
   }
 
@@ -369,14 +368,6 @@ public final class OriginTransaction implements Transaction {
   @Override
   public void prefetchReadIndex() {
     refresher.prefetchReadIndex();
-  }
-
-  @Override
-  public boolean tryPrefetchReadIndex() {
-    if (!refresher.hasPrefetchedReadIndex()) {
-      refresher.prefetchReadIndex();
-    }
-    return refresher.hasPrefetchedReadIndex();
   }
 
   @Override

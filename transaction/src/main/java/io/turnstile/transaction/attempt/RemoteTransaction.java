@@ -57,7 +57,6 @@ public final class RemoteTransaction {
   /** Others' writes there wait for this transaction, so only an explicit lock needs a request. */
   private List<KeyRange> lockedRanges = List.of();
 
-  private volatile @Nullable PrefetchedLocks prefetched;
   private long sessionCount;
   private Set<Long> lockedRelationIds = Set.of();
   private Optional<Duration> lockTimeout = Optional.empty();
@@ -285,49 +284,10 @@ public final class RemoteTransaction {
     }
   }
 
-  /** Like {@link #lockAvailable}, whose next call can then reuse the outcome. */
-  CompletableFuture<Void> prefetchAvailable(
-      List<byte[]> candidateKeys, int count, long readPosition) {
-    KeyHashes candidates = KeyHashes.ofKeys(candidateKeys);
-    int keyLockCount = getKeyLockCount();
-    return requestAvailable(candidates, count, readPosition)
-        .thenAccept(
-            selected -> prefetched = new PrefetchedLocks(candidates, selected, keyLockCount));
-  }
-
   CompletableFuture<Transaction.Selection> lockAvailable(
-      List<byte[]> candidateKeys, int count, long readPosition) {
+      List<byte[]> candidateKeys, int count, long snapshotPosition) {
     KeyHashes candidates = KeyHashes.ofKeys(candidateKeys);
-    PrefetchedLocks earlier = prefetched;
-    prefetched = null;
-    if (earlier != null) {
-      List<Integer> indexes = earlier.findSelection(candidates, readPosition);
-      int grantCount = earlier.outcome().indexes().size();
-      if (indexes.size() == count && grantCount == count) {
-        return CompletableFuture.completedFuture(new Transaction.Selection(indexes, List.of()));
-      }
-      if (grantCount > 0 && getKeyLockCount() == earlier.keyLockCount() + grantCount) {
-        client.sendOneWay(new Operation.Unlock(id, keyLocks.removeFrom(earlier.keyLockCount())));
-      }
-    }
-    return requestAvailable(candidates, count, readPosition)
-        .thenApply(
-            selected -> {
-              List<Integer> changedIndexes =
-                  selected.indexes().size() < count ? selected.changedIndexes() : List.of();
-              changedIndexes.forEach(index -> changedHashes.add(candidates.values()[index]));
-              return new Transaction.Selection(selected.indexes(), changedIndexes);
-            });
-  }
-
-  /** Precedes each statement, which may skip only the rows that are locked while it runs. */
-  void discardPrefetchedLocks() {
-    prefetched = null;
-  }
-
-  private CompletableFuture<Outcome.Selected> requestAvailable(
-      KeyHashes candidates, int count, long readPosition) {
-    return submit(new Operation.LockAvailable(id, readPosition, candidates, count))
+    return submit(new Operation.LockAvailable(id, snapshotPosition, candidates, count))
         .thenApply(
             outcome -> {
               var selected = (Outcome.Selected) outcome;
@@ -339,7 +299,10 @@ public final class RemoteTransaction {
                 keyLocks.requireEpoch(selected.epoch(), findFirstLockIndex(hashes));
               }
               keyLocks.addGranted(hashes, LockKind.EXPLICIT, selected.epoch());
-              return selected;
+              selected
+                  .changedIndexes()
+                  .forEach(index -> changedHashes.add(candidates.values()[index]));
+              return new Transaction.Selection(selected.indexes(), selected.changedIndexes());
             });
   }
 
