@@ -18,7 +18,7 @@ from local_cluster import BASE_PORT, start_local_cluster
 
 BENCHMARK_DIRECTORY = Path(__file__).resolve().parent
 ROOT_DIRECTORY = BENCHMARK_DIRECTORY.parent
-LAUNCHER = str(ROOT_DIRECTORY / "bin/turnstile")
+LAUNCHER = os.environ.get("LAUNCHER", str(ROOT_DIRECTORY / "bin/turnstile"))
 BACKLOG_SLOTS = ["backlog_1", "backlog_2"]
 
 
@@ -60,7 +60,7 @@ def start_postgres_server(port, shared_buffers):
     with tempfile.TemporaryDirectory() as directory:
         os.chmod(directory, 0o755)
         data_directory, address = f"{directory}/data", f"127.0.0.1:{port}"
-        environment = os.environ | {"POSTGRES_WAL_LEVEL": "logical"}
+        environment = os.environ | {"POSTGRES_WAL_LEVEL": "logical", "HOME": directory}
         script = BENCHMARK_DIRECTORY / "postgres/start_primary.sh"
         subprocess.run([script, data_directory, address, "127.0.0.1/32", shared_buffers], check=True, cwd=directory, env=environment)
         try:

@@ -3,7 +3,7 @@
 
 Each round measures the initial copy against `pg_dump | psql`, the tail against PostgreSQL's subscriber on the same backlog,
 and a cutover in each direction under load. `pg_recvlogical` shows how fast the source can send that backlog at all.
-BASE_PORT (default 15432) is the first of 1,000 ports, and POSTGRES_BIN selects PostgreSQL's programs.
+BASE_PORT (default 15432) is the first of 1,000 ports, POSTGRES_BIN selects PostgreSQL's programs, and LAUNCHER another build.
 """
 
 import argparse

@@ -91,6 +91,11 @@ groups:
         expr: max by (slot) (turnstile_replication_slot_lost) == 1
         annotations:
           summary: "Replication slot {{ $labels.slot }} is lost. Drop it, and repeat its consumer's initial copy."
+      - alert: TurnstileSubscriptionLag
+        expr: min by (subscription) (turnstile_subscription_lag_seconds) > 900 or max by (subscription) (turnstile_subscription_failures) > 0
+        for: 2m
+        annotations:
+          summary: "Subscription {{ $labels.subscription }} fails or is behind, and its source keeps log for it. See pg_stat_subscription."
       - alert: TurnstileCertificateExpiring
         expr: turnstile_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         annotations:

@@ -67,6 +67,7 @@ tests:
       - {series: 'turnstile_secrets_reload_failed{instance="db1"}', values: 1x100}
       - {series: 'turnstile_replication_slot_lag_seconds{instance="db1", slot="slow"}', values: 400x100}
       - {series: 'turnstile_replication_slot_lost{instance="db1", slot="purged"}', values: 1x100}
+      - {series: 'turnstile_subscription_failures{instance="db1", subscription="s"}', values: 3x100}
       - {series: 'turnstile_login_failures_total{instance="db1"}', values: 0+1x100}
       - {series: 'turnstile_node_state{instance="stuck", state="SERVING"}', values: 0x100}
       - {series: 'turnstile_join_received_bytes_total{instance="stuck"}', values: 5x100}
@@ -88,6 +89,7 @@ tests:
           - {labels: '{alertname="TurnstileArchiveLag"}', value: 1}
           - {labels: '{alertname="TurnstileReplicationSlotLag"}', value: 1}
           - {labels: '{alertname="TurnstileReplicationSlotLost"}', value: 1}
+          - {labels: '{alertname="TurnstileSubscriptionLag"}', value: 1}
           - {labels: '{alertname="TurnstileMemberDown"}', value: 1}
           - {labels: '{alertname="TurnstileDiskSpaceLow", instance="db1"}', value: 1}
           - {labels: '{alertname="TurnstileDamagedFile", instance="db1"}', value: 1}

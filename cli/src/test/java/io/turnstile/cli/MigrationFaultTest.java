@@ -65,7 +65,8 @@ final class MigrationFaultTest {
           .load(List.of(source), 2);
       executeOnPostgres(
           """
-          CREATE TABLE notes (id serial PRIMARY KEY, body text, tags int[]);
+          CREATE TABLE notes (id serial PRIMARY KEY, body text, tags int[],
+            size int GENERATED ALWAYS AS (length(body)) STORED);
           INSERT INTO notes (tags) VALUES ('{{1}}');
           CREATE TABLE drafts (n int); ALTER TABLE drafts REPLICA IDENTITY FULL;
           INSERT INTO drafts VALUES (1), (1)""");
@@ -95,8 +96,8 @@ final class MigrationFaultTest {
       CheckResult result = shop.check(List.of(source));
       assertThat(result.isPassed()).as(result.describe()).isTrue();
       executeOnPostgres("INSERT INTO notes DEFAULT VALUES");
-      assertThat(queryPostgres("SELECT count(*), count(rank), count(flag) FROM notes"))
-          .containsExactly("18002|20|20");
+      assertThat(queryPostgres("SELECT count(*), count(rank), count(flag), count(size) FROM notes"))
+          .containsExactly("18002|20|20|18000");
       assertThat(queryPostgres("TABLE drafts")).containsExactly("3");
       assertThat(queryPostgres("SELECT FROM pg_replication_slots")).isEmpty();
       assertThat(queryTurnstile("SELECT FROM pg_replication_slots")).isEmpty();
@@ -142,6 +143,14 @@ final class MigrationFaultTest {
     executeOnPostgres("TRUNCATE drafts; INSERT INTO drafts VALUES (2)");
     executeOnPostgres(
         "ALTER TABLE notes ADD rank int; UPDATE notes SET rank = id WHERE id BETWEEN 2 AND 21");
+    waitUntil(
+        "the metrics show that the column is missing",
+        () ->
+            testCluster
+                .fetchPage(worker, "/metrics")
+                .body()
+                .matches(
+                    "(?s).*subscription_failures\\{subscription=\"turnstile_migration\"} [1-9].*"));
     executeOnTurnstile("ALTER TABLE notes ADD rank int");
     killAndRestart(testCluster.waitForSequencer());
     postgres.crashAndRestart();

@@ -300,6 +300,7 @@ public final class Node {
             writeStatistics,
             archives,
             replicationSlots.getMonitor(),
+            subscriptionService,
             removalGuard,
             security,
             server::getConnectionCount,

@@ -11,6 +11,7 @@ import io.turnstile.sql.subscription.Subscription;
 import io.turnstile.sql.subscription.SubscriptionStore;
 import io.turnstile.sql.subscription.SubscriptionStore.Fence;
 import io.turnstile.sql.subscription.WorkerStatus;
+import io.turnstile.sql.type.DateTimes;
 import io.turnstile.subscriber.source.ConnectionString;
 import io.turnstile.subscriber.source.Connector;
 import io.turnstile.subscriber.source.SourceSlot;
@@ -20,6 +21,7 @@ import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionManager;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +51,13 @@ public final class SubscriptionService implements Subscriber, AutoCloseable {
   private static final int MAX_RETRY_DELAY_SECONDS = 10;
 
   /** A subscription as this node's store has it. */
-  public record State(Subscription subscription, boolean hasWorker, WorkerStatus status) {}
+  public record State(Subscription subscription, boolean hasWorker, WorkerStatus status) {
+    /** Returns the age of the source's last applied commit; 0 before the first worker. */
+    public double getLagSeconds() {
+      long timestamp = status.appliedTimestamp();
+      return timestamp == 0 ? 0 : Math.max(0, readClock() - timestamp) / 1e6;
+    }
+  }
 
   /** A stored heartbeat, and the time at which this node first saw it. */
   private record Observation(long heartbeatCount, long sinceNanos) {}
@@ -168,7 +176,11 @@ public final class SubscriptionService implements Subscriber, AutoCloseable {
               store.putFence(transaction, fence);
               store.putStatus(
                   transaction,
-                  createStatus(old, old.appliedTimestamp(), old.failureCount(), old.error()));
+                  createStatus(
+                      old,
+                      old.appliedTimestamp() == 0 ? readClock() : old.appliedTimestamp(),
+                      old.failureCount(),
+                      old.error()));
               return true;
             });
     if (isClaimed && !executor.isShutdown()) {
@@ -231,6 +243,10 @@ public final class SubscriptionService implements Subscriber, AutoCloseable {
       WorkerStatus old, long appliedTimestamp, int failureCount, String error) {
     return new WorkerStatus(
         old.heartbeatCount() + 1, ownNodeId.getAsInt(), appliedTimestamp, failureCount, error);
+  }
+
+  private static long readClock() {
+    return DateTimes.fromInstant(Instant.now());
   }
 
   private void stopWorker(long id) {

@@ -23,6 +23,7 @@ import io.turnstile.server.NodeStatus;
 import io.turnstile.server.NodeStatus.MemberStatus;
 import io.turnstile.server.ZoneMajority;
 import io.turnstile.server.security.NodeSecrets;
+import io.turnstile.subscriber.SubscriptionService;
 import io.turnstile.transaction.OriginStatistics;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -30,6 +31,7 @@ import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import org.HdrHistogram.Histogram;
@@ -51,6 +53,7 @@ final class Metrics {
       Histogram commitLatencyMicros,
       long archiveLagMillis,
       List<SlotMonitor.SlotLag> slots,
+      List<SubscriptionService.State> subscriptions,
       Optional<NodeSecrets> secrets,
       int sqlConnectionCount) {
     var metrics = new Metrics();
@@ -72,6 +75,16 @@ final class Metrics {
         "Estimated input of the compactions that are due.",
         core.getStore().getPendingCompactionBytes());
     metrics.addSlotMetrics(slots);
+    metrics.addSubscriptionGauge(
+        "subscription_lag_seconds",
+        "Age of the source's state that the subscription has reached.",
+        subscriptions,
+        SubscriptionService.State::getLagSeconds);
+    metrics.addSubscriptionGauge(
+        "subscription_failures",
+        "Consecutive failed attempts to run the subscription.",
+        subscriptions,
+        state -> state.status().failureCount());
     secrets.ifPresent(metrics::addSecurityMetrics);
     var output = new ByteArrayOutputStream();
     try {
@@ -106,12 +119,34 @@ final class Metrics {
       String help,
       List<SlotMonitor.SlotLag> slots,
       ToDoubleFunction<SlotMonitor.SlotLag> getter) {
+    addLabeledGauge(name, help, slots, slot -> Labels.of("slot", slot.name()), getter);
+  }
+
+  private void addSubscriptionGauge(
+      String name,
+      String help,
+      List<SubscriptionService.State> states,
+      ToDoubleFunction<SubscriptionService.State> getter) {
+    addLabeledGauge(
+        name,
+        help,
+        states,
+        state -> Labels.of("subscription", state.subscription().name()),
+        getter);
+  }
+
+  private <T> void addLabeledGauge(
+      String name,
+      String help,
+      List<T> items,
+      Function<T, Labels> labeler,
+      ToDoubleFunction<T> getter) {
     var gauge = GaugeSnapshot.builder().name(PREFIX + name).help(help);
-    for (SlotMonitor.SlotLag slot : slots) {
+    for (T item : items) {
       gauge.dataPoint(
           GaugeDataPointSnapshot.builder()
-              .labels(Labels.of("slot", slot.name()))
-              .value(getter.applyAsDouble(slot))
+              .labels(labeler.apply(item))
+              .value(getter.applyAsDouble(item))
               .build());
     }
     snapshots.metricSnapshot(gauge.build());

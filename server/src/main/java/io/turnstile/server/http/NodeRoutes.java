@@ -18,6 +18,7 @@ import io.turnstile.server.verify.VerifyService;
 import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.sql.activity.SessionPeers;
 import io.turnstile.sql.session.SessionRegistry;
+import io.turnstile.subscriber.SubscriptionService;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -44,6 +45,7 @@ public record NodeRoutes(
     WriteStatistics writeStatistics,
     ArchiveMonitor archives,
     SlotMonitor replicationSlots,
+    SubscriptionService subscriptions,
     RemovalGuard removalGuard,
     Optional<NodeSecrets> secrets,
     IntSupplier sqlConnectionCount,
@@ -194,6 +196,7 @@ public record NodeRoutes(
         writeStatistics.getTotalLatencyMicros(),
         archives.getLagMillis(),
         replicationSlots.measureLags(),
+        subscriptions.getStates(),
         secrets,
         sqlConnectionCount.getAsInt());
   }

@@ -126,9 +126,6 @@ public final class MigrationCheck {
         "needs a primary key or REPLICA IDENTITY FULL; PostgreSQL would otherwise refuse its updates");
     addTableProblems("c.relpersistence = 'u'", "is unlogged, so its changes cannot be read");
     addTableProblems("NOT pg_has_role(c.relowner, 'USAGE')", "belongs to another user");
-    addTableProblems(
-        "EXISTS (SELECT FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attgenerated <> '' AND NOT a.attisdropped)",
-        "has a generated column, whose values PostgreSQL does not send");
   }
 
   private void printNotices() {

@@ -1,6 +1,7 @@
 package io.turnstile.subscriber.migration;
 
 import java.io.Serial;
+import java.util.Objects;
 
 /** Ends a migration command. */
 public final class MigrationException extends RuntimeException {
@@ -22,6 +23,11 @@ public final class MigrationException extends RuntimeException {
 
   MigrationException(String message) {
     this(Kind.FAILURE, message);
+  }
+
+  @Override
+  public String getMessage() {
+    return Objects.requireNonNull(super.getMessage());
   }
 
   public Kind getKind() {

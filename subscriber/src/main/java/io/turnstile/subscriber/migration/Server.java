@@ -99,13 +99,17 @@ final class Server implements AutoCloseable {
         .toList();
   }
 
-  /** Returns each table's columns by its quoted name. A partitioned table counts as one. */
+  /**
+   * Returns each table's columns by its quoted name. A partitioned table counts as one. No stream
+   * has a generated column, so it must be generated on both sides.
+   */
   Map<String, List<String>> listColumnsByTable() {
     Map<String, List<String>> columnsByTable = new LinkedHashMap<>();
     for (List<String> row :
         queryRows(
             """
-            SELECT n.nspname, c.relname, a.attname FROM %s
+            SELECT n.nspname, c.relname,
+              a.attname || CASE a.attgenerated WHEN '' THEN '' ELSE ' (generated)' END FROM %s
             LEFT JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
             WHERE c.relkind IN ('r', 'p') AND NOT c.relispartition ORDER BY 1, 2, a.attnum"""
                 .formatted(USER_RELATIONS))) {
