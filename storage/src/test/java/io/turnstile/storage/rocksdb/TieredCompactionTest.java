@@ -160,7 +160,8 @@ final class TieredCompactionTest {
     SstFileMetaData input = listLevels().getFirst().files().getFirst();
     Path path = Path.of(input.path(), input.fileName());
     byte[] bytes = Files.readAllBytes(path);
-    bytes[ROW_BYTES / 2] ^= 1;
+    // The data block is first, and short: the row itself is in the dictionary, which is cached.
+    bytes[5] ^= 1;
     Files.write(path, bytes);
     assertThat(engine.hasBackgroundError()).isFalse();
 
