@@ -45,7 +45,15 @@ final class Tail {
   long applyUntil(long stopLsn, Runnable progressListener) {
     SourceSlot.Stream stream =
         slot.startStream(worker.getSubscription().publicationNames(), position);
-    try (var receiver = new ChangeReceiver(stream, stopLsn, worker.getSubscription().skipLsn())) {
+    try (var prefetcher = new RowPrefetcher(worker, tablesByOid);
+        var receiver =
+            new ChangeReceiver(
+                stream,
+                stopLsn,
+                worker.getSubscription().skipLsn(),
+                Boolean.getBoolean("turnstile.noPrefetch")
+                    ? (_, _) -> {}
+                    : prefetcher::addChange)) {
       storePosition(stream.start());
       while (position.lsn() < stopLsn) {
         Batch first = takeBatch(receiver);

@@ -107,6 +107,14 @@ public final class ReplicaWriter implements AutoCloseable {
     writer.insertRow(frame, row);
   }
 
+  /** Reads the row of {@code keyFields} into the caches, unless that would scan the table. */
+  public void prefetchRow(@Nullable Object[] keyFields) {
+    @Nullable Object[] keyRow = parseKey(keyFields);
+    if (keyIndex != null && !hasNull(keyRow, keyIndex.getDefinition())) {
+      var _ = lookUpRow(keyIndex, keyRow);
+    }
+  }
+
   public boolean containsRow(@Nullable Object[] keyFields) {
     return findRow(keyFields) != null;
   }
@@ -149,18 +157,26 @@ public final class ReplicaWriter implements AutoCloseable {
     }
   }
 
-  private @Nullable StoredRow findRow(@Nullable Object[] keyFields) {
+  private @Nullable Object[] parseKey(@Nullable Object[] keyFields) {
     @Nullable Object[] keyRow = new Object[columnCount];
     for (int fieldIndex : keyFieldIndexes) {
       parseField(keyFields, fieldIndex, keyRow);
     }
-    if (keyIndex == null || hasNull(keyRow, keyIndex.getDefinition())) {
-      return scanForRow(keyRow);
-    }
+    return keyRow;
+  }
+
+  private @Nullable StoredRow findRow(@Nullable Object[] keyFields) {
+    @Nullable Object[] keyRow = parseKey(keyFields);
+    return keyIndex == null || hasNull(keyRow, keyIndex.getDefinition())
+        ? scanForRow(keyRow)
+        : lookUpRow(keyIndex, keyRow);
+  }
+
+  private @Nullable StoredRow lookUpRow(BoundIndex index, @Nullable Object[] keyRow) {
     byte[] key =
-        keyIndex.getDefinition().isPrimary()
+        index.getDefinition().isPrimary()
             ? writer.getCodec().getPrimaryIndex().encodeKey(keyRow)
-            : keyIndex.findConflictingRow(frame, keyRow);
+            : index.findConflictingRow(frame, keyRow);
     byte[] value = key == null ? null : frame.getWrites().get(key);
     return key == null || value == null
         ? null

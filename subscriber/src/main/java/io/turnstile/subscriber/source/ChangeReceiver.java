@@ -10,7 +10,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
@@ -36,6 +38,7 @@ public final class ChangeReceiver implements AutoCloseable {
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
   private static final int MAX_QUEUED_BYTES = 2 * MAX_BATCH_BYTES;
+  private static final int MIN_BACKLOG_BYTES = MAX_BATCH_BYTES / 8;
   private static final int HEAP_BYTES_PER_BATCH = 128;
   private static final Duration STATUS_INTERVAL = Duration.ofMillis(100);
   private static final Duration IDLE_COMMIT_INTERVAL = Duration.ofMillis(500);
@@ -45,11 +48,12 @@ public final class ChangeReceiver implements AutoCloseable {
   private final PGReplicationStream messages;
   private final long stopLsn;
   private final long skipLsn;
+  private final ObjIntConsumer<Change> backlogListener;
   private volatile long storedLsn;
 
   // Guarded by this.
   private final Queue<Batch> batches = new ArrayDeque<>();
-  private long queuedBytes;
+  private final AtomicLong queuedBytes = new AtomicLong();
   private @Nullable RuntimeException failure;
 
   /**
@@ -57,8 +61,14 @@ public final class ChangeReceiver implements AutoCloseable {
    *
    * @param stopLsn the last batch ends there, before the first transaction that commits at or after
    * @param skipLsn the commit LSN of a transaction to discard, or 0
+   * @param backlogListener gets the changes that will wait behind many others, with their sizes
    */
-  public ChangeReceiver(SourceSlot.Stream stream, long stopLsn, long skipLsn) {
+  public ChangeReceiver(
+      SourceSlot.Stream stream,
+      long stopLsn,
+      long skipLsn,
+      ObjIntConsumer<Change> backlogListener) {
+    this.backlogListener = backlogListener;
     connection = stream.connection();
     messages = stream.messages();
     this.stopLsn = stopLsn;
@@ -97,14 +107,14 @@ public final class ChangeReceiver implements AutoCloseable {
       changes.addAll(last.changes);
       sizeBytes += last.sizeBytes;
     }
-    queuedBytes -= sizeBytes;
+    queuedBytes.addAndGet(-sizeBytes);
     notifyAll();
     return new Batch(changes, sizeBytes, last.endLsn, last.timestamp);
   }
 
   /** Returns false if the queue is still full after {@code STATUS_INTERVAL}. */
   private synchronized boolean offerBatch(Batch batch) {
-    if (queuedBytes >= MAX_QUEUED_BYTES) {
+    if (queuedBytes.get() >= MAX_QUEUED_BYTES) {
       waitForChange(STATUS_INTERVAL);
       return false;
     }
@@ -112,7 +122,7 @@ public final class ChangeReceiver implements AutoCloseable {
       notifyAll();
     }
     batches.add(batch);
-    queuedBytes += batch.sizeBytes;
+    queuedBytes.addAndGet(batch.sizeBytes);
     return true;
   }
 
@@ -215,6 +225,9 @@ public final class ChangeReceiver implements AutoCloseable {
       }
       changes.add(change);
       sizeBytes += changeBytes;
+      if (queuedBytes.get() + sizeBytes >= MIN_BACKLOG_BYTES) {
+        backlogListener.accept(change, changeBytes);
+      }
       if (sizeBytes >= MAX_BATCH_BYTES) {
         queueBatch(0, 0);
       }
