@@ -1,31 +1,65 @@
 package io.turnstile.runtime;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link BinaryWriter} wrote, or throws {@link MalformedDataException}. */
 public final class BinaryReader {
-  private final ByteBuffer buffer;
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final byte[] NO_BYTES = {};
+
+  /**
+   * Null if the input is {@link #array}, which decodes a row faster than a wrapping buffer does.
+   */
+  private final @Nullable ByteBuffer buffer;
+
+  private final byte[] array;
+  private final int endOffset;
+  private int offset;
 
   public BinaryReader(byte[] bytes) {
-    this(ByteBuffer.wrap(bytes));
+    this(bytes, 0, bytes.length);
+  }
+
+  public BinaryReader(byte[] bytes, int startOffset, int length) {
+    buffer = null;
+    array = bytes;
+    offset = Objects.checkFromIndexSize(startOffset, length, bytes.length);
+    endOffset = startOffset + length;
   }
 
   /** Consumes the remaining bytes of {@code buffer}. Only a region refers to its memory. */
   public BinaryReader(ByteBuffer buffer) {
     this.buffer = buffer;
+    array = NO_BYTES;
+    endOffset = 0;
   }
 
   public int readUnsignedByte() {
-    return requireBytes(1).get() & 0xFF;
+    if (offset < endOffset) {
+      return array[offset++] & 0xFF;
+    }
+    requireBytes(1);
+    return Objects.requireNonNull(buffer).get() & 0xFF;
   }
 
   public int readInt() {
-    return requireBytes(Integer.BYTES).getInt();
+    requireBytes(Integer.BYTES);
+    return buffer != null ? buffer.getInt() : (int) INTS.get(array, advanceOffset(Integer.BYTES));
   }
 
   public long readLong() {
-    return requireBytes(Long.BYTES).getLong();
+    requireBytes(Long.BYTES);
+    return buffer != null ? buffer.getLong() : (long) LONGS.get(array, advanceOffset(Long.BYTES));
   }
 
   public long readVarLong() {
@@ -56,32 +90,46 @@ public final class BinaryReader {
   }
 
   public byte[] readRaw(int length) {
-    ByteBuffer input = requireBytes(length);
+    requireBytes(length);
+    if (buffer == null) {
+      return Arrays.copyOfRange(array, advanceOffset(length), offset);
+    }
     byte[] bytes = new byte[length];
-    input.get(bytes);
+    buffer.get(bytes);
     return bytes;
   }
 
   /** Consumes {@code length} bytes, and returns a view of them. */
   public ByteBuffer readRegion(int length) {
-    ByteBuffer region = requireBytes(length).slice(buffer.position(), length);
     skipBytes(length);
-    return region;
+    return buffer != null
+        ? buffer.slice(buffer.position() - length, length)
+        : ByteBuffer.wrap(array).slice(offset - length, length);
   }
 
   public void skipBytes(int length) {
-    requireBytes(length).position(buffer.position() + length);
+    requireBytes(length);
+    if (buffer != null) {
+      buffer.position(buffer.position() + length);
+    } else {
+      offset += length;
+    }
   }
 
   public int getRemainingBytes() {
-    return buffer.remaining();
+    return buffer != null ? buffer.remaining() : endOffset - offset;
   }
 
-  private ByteBuffer requireBytes(long byteCount) {
-    if (byteCount < 0 || byteCount > buffer.remaining()) {
+  /** Returns the offset before the call. */
+  private int advanceOffset(int byteCount) {
+    offset += byteCount;
+    return offset - byteCount;
+  }
+
+  private void requireBytes(long byteCount) {
+    if (byteCount < 0 || byteCount > getRemainingBytes()) {
       throw new MalformedDataException(
-          "byteCount=" + byteCount + " exceeds remainingBytes=" + buffer.remaining());
+          "byteCount=" + byteCount + " exceeds remainingBytes=" + getRemainingBytes());
     }
-    return buffer;
   }
 }

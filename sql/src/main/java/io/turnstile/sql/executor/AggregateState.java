@@ -21,7 +21,7 @@ final class AggregateState {
   private final boolean isGrowing;
   private final @Nullable Set<Object> seenKeys;
 
-  /** The arguments and sort keys of each input, if their order matters. */
+  /** The arguments and sort keys of each input, which a spill can still move to its sort. */
   private final @Nullable List<@Nullable Object[]> bufferedRows;
 
   /** The size charged for the one input that an accumulator such as {@code max} retains. */
@@ -33,7 +33,7 @@ final class AggregateState {
     isCounting = aggregate.function().name().equals("count");
     isGrowing = aggregate.isGrowing();
     seenKeys = aggregate.isDistinct() ? new HashSet<>() : null;
-    bufferedRows = aggregate.orderBy().isEmpty() ? null : new ArrayList<>();
+    bufferedRows = aggregate.needsSort() ? new ArrayList<>() : null;
   }
 
   boolean isGrowing() {
@@ -47,9 +47,7 @@ final class AggregateState {
     if (bufferedRows != null) {
       bufferedRows.add(aggregate.appendSortKeys(frame, arguments));
       memory.add(bufferedRows.getLast(), MemoryReservation.HASH_ENTRY_BYTES);
-    } else if (seenKeys != null) {
-      memory.add(arguments, MemoryReservation.HASH_ENTRY_BYTES);
-      accumulator.add(arguments);
+
     } else {
       accumulate(memory, arguments);
     }
@@ -69,28 +67,23 @@ final class AggregateState {
     accumulator.add(arguments);
   }
 
-  /**
-   * Returns whether {@code DISTINCT} excludes {@code arguments}, because {@link #addInput} got
-   * them.
-   */
-  boolean isDuplicate(@Nullable Object[] arguments) {
-    return seenKeys != null
-        && !seenKeys.isEmpty()
-        && seenKeys.contains(HashKeys.createKey(aggregate.arguments(), arguments));
-  }
-
   /** Moves the inputs that await their sort to {@code output}. */
   void drainBufferedRows(Consumer<@Nullable Object[]> output) {
     if (bufferedRows != null) {
       bufferedRows.forEach(output);
       bufferedRows.clear();
     }
+    if (seenKeys != null) {
+      seenKeys.clear();
+    }
   }
 
   @Nullable Object finish(Frame frame) {
     if (bufferedRows != null) {
       int argumentCount = aggregate.arguments().size();
-      bufferedRows.sort(Sort.createComparator(frame, aggregate.orderBy(), argumentCount));
+      if (!aggregate.orderBy().isEmpty()) {
+        bufferedRows.sort(Sort.createComparator(frame, aggregate.orderBy(), argumentCount));
+      }
       drainBufferedRows(row -> accumulator.add(Arrays.copyOf(row, argumentCount)));
     }
     return accumulator.getResult();

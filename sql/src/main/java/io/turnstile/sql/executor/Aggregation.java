@@ -50,6 +50,9 @@ public record Aggregation(
     }
 
     @Nullable Object[] appendSortKeys(Frame frame, @Nullable Object[] values) {
+      if (orderBy.isEmpty()) {
+        return values;
+      }
       @Nullable Object[] row = Arrays.copyOf(values, values.length + orderBy.size());
       for (int i = 0; i < orderBy.size(); i++) {
         row[values.length + i] = orderBy.get(i).expression().evaluate(frame);
@@ -130,7 +133,7 @@ public record Aggregation(
             || !group.states[i].isGrowing()
             || (onlyGroup != null && !aggregates.get(i).needsSort())) {
           group.states[i].addInput(frame, memory, arguments);
-        } else if (!group.states[i].isDuplicate(arguments)) {
+        } else {
           spilledInputs.addInput(group, i, arguments);
         }
       }

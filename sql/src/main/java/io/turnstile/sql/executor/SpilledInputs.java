@@ -103,7 +103,10 @@ final class SpilledInputs {
     KeyLayout.writeInteger(key, 1L + aggregateIndex);
     Sort.writeKey(key, aggregate.orderBy(), row, argumentCount);
     if (aggregate.isDistinct()) {
-      HashKeys.writeKey(key, aggregate.arguments(), Arrays.copyOf(row, argumentCount));
+      HashKeys.writeKey(
+          key,
+          aggregate.arguments(),
+          row.length == argumentCount ? row : Arrays.copyOf(row, argumentCount));
     }
     sorter.addRow(row, argumentCount);
   }

@@ -149,7 +149,8 @@ public final class RowIndex {
       }
       int valueOffset = offset + EntryBuffer.HEADER_BYTES + block.getInt(offset);
       offset += EntryBuffer.getRecordBytes(block, offset);
-      return serializer.readRow(new BinaryReader(block.slice(valueOffset, offset - valueOffset)));
+      return serializer.readRow(
+          new BinaryReader(block.array(), block.arrayOffset() + valueOffset, offset - valueOffset));
     }
   }
 }

@@ -5,6 +5,7 @@ import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.expression.MemoryPool;
+import java.nio.ByteBuffer;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -140,7 +141,8 @@ public final class RowList extends AbstractList<@Nullable Object[]> {
       }
       int position = Arrays.binarySearch(firstIndexes, 0, blocks.getBlockCount(), index);
       int blockIndex = position >= 0 ? position : -position - 2;
-      var input = new BinaryReader(blocks.readBlock(blockIndex));
+      ByteBuffer block = blocks.readBlock(blockIndex);
+      var input = new BinaryReader(block.array(), block.arrayOffset(), block.limit());
       List<@Nullable Object[]> rows = new ArrayList<>();
       while (input.getRemainingBytes() > 0) {
         rows.add(serializer.readRow(input));

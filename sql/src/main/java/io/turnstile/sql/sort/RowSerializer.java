@@ -8,6 +8,7 @@ import io.turnstile.sql.type.Interval;
 import io.turnstile.sql.type.ObjectReference;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.ZeroBasedList;
+import io.turnstile.sql.type.ZigzagVarints;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +29,8 @@ final class RowSerializer {
     DOUBLE(SqlType.FLOAT8),
     DECIMAL(SqlType.NUMERIC),
     INTERVAL(SqlType.INTERVAL),
+    /** A decimal whose digits fit a {@code long}. */
+    SMALL_DECIMAL(null),
     ROW(null),
     LIST(null),
     ZERO_BASED_LIST(null),
@@ -44,6 +47,7 @@ final class RowSerializer {
   }
 
   private static final Tag[] TAGS = Tag.values();
+  private static final int MAX_SMALL_DECIMAL_DIGITS = 18;
 
   private final Workspace workspace;
 
@@ -79,6 +83,9 @@ final class RowSerializer {
     }
     if (tag.type != null) {
       ValueCodec.writeValue(output, value);
+    } else if (value instanceof BigDecimal number) {
+      ZigzagVarints.writeSigned(output, number.scaleByPowerOfTen(number.scale()).longValue());
+      ZigzagVarints.writeSigned(output, number.scale());
     } else if (value instanceof Object[] row) {
       writeRow(output, row, row.length);
     } else if (value instanceof List<?> list) {
@@ -101,7 +108,8 @@ final class RowSerializer {
       case Long _ -> Tag.LONG;
       case String _ -> Tag.STRING;
       case Object[] _ -> Tag.ROW;
-      case BigDecimal _ -> Tag.DECIMAL;
+      case BigDecimal number ->
+          number.precision() <= MAX_SMALL_DECIMAL_DIGITS ? Tag.SMALL_DECIMAL : Tag.DECIMAL;
       case UUID _ -> Tag.UUID;
       case Boolean _ -> Tag.BOOLEAN;
       case byte[] _ -> Tag.BYTES;
@@ -120,6 +128,9 @@ final class RowSerializer {
       case NULL -> null;
       case LONG, STRING, UUID, BOOLEAN, BYTES, DOUBLE, DECIMAL, INTERVAL ->
           ValueCodec.readValue(input, Objects.requireNonNull(tag.type));
+      case SMALL_DECIMAL ->
+          BigDecimal.valueOf(
+              ZigzagVarints.readSigned(input), (int) ZigzagVarints.readSigned(input));
       case ROW -> readRow(input);
       case LIST -> Arrays.asList(readRow(input));
       case ZERO_BASED_LIST -> new ZeroBasedList(Arrays.asList(readRow(input)));
