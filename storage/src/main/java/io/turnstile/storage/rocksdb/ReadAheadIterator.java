@@ -20,6 +20,9 @@ final class ReadAheadIterator implements KeyValueIterator {
   /** Waking another thread costs more than it saves on a smaller batch. */
   private static final int MIN_BACKGROUND_BATCH_BYTES = 32 << 10;
 
+  /** A small budget gets smaller batches, so that a scan reads ahead in all of 16 shards. */
+  private static final int MIN_PERMIT_COUNT = 32;
+
   private static final byte[] EMPTY = {};
 
   /**
@@ -27,9 +30,15 @@ final class ReadAheadIterator implements KeyValueIterator {
    *
    * @param permits one for each iterator that holds two batches and the copies of some entries
    */
-  record Resources(Executor executor, Semaphore permits) {
+  record Resources(Executor executor, Semaphore permits, int maxBatchBytes) {
     static Resources create(Executor executor, long budgetBytes) {
-      return new Resources(executor, new Semaphore((int) (budgetBytes / (3L * MAX_BATCH_BYTES))));
+      int maxBatchBytes =
+          Math.clamp(
+              budgetBytes / (3L * MIN_PERMIT_COUNT),
+              2 * MIN_BACKGROUND_BATCH_BYTES,
+              MAX_BATCH_BYTES);
+      return new Resources(
+          executor, new Semaphore((int) (budgetBytes / (3L * maxBatchBytes))), maxBatchBytes);
     }
   }
 
@@ -116,7 +125,7 @@ final class ReadAheadIterator implements KeyValueIterator {
   /** Batches double, so a scan that stops early has read only a small multiple of its entries. */
   private FutureTask<EntryBatch> createBatchTask() {
     int capacityBytes = batchBytes;
-    batchBytes = Math.min(2 * batchBytes, MAX_BATCH_BYTES);
+    batchBytes = Math.min(2 * batchBytes, resources.maxBatchBytes());
     return new FutureTask<>(() -> input.readBatch(capacityBytes));
   }
 
