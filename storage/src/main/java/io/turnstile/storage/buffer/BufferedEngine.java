@@ -69,6 +69,7 @@ final class BufferedEngine implements ShardEngine {
   private @Nullable LayeredSnapshot newestSnapshot;
 
   private volatile Consumer<byte[]> writeAheadAction = _ -> {};
+  private volatile boolean isServing;
   private Layers current;
   private long writeNumber;
   private boolean isDrainPending;
@@ -177,6 +178,7 @@ final class BufferedEngine implements ShardEngine {
 
   @Override
   public void setServing(boolean isServing) {
+    this.isServing = isServing;
     database.setServing(isServing);
   }
 
@@ -295,7 +297,7 @@ final class BufferedEngine implements ShardEngine {
         moveSnapshots(base, version.writeNumber(), isFinished);
       }
       openIterators.forEach(SuspendableIterator::suspend);
-      if (shouldFlushAfter(frozen)) {
+      if (shouldFlushAfter(frozen) && (isServing || !Boolean.getBoolean("x.deferFlush"))) {
         database.startFlush();
       }
     }
