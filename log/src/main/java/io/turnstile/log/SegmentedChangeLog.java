@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(SegmentedChangeLog.class);
-  private static final Duration MARK_INTERVAL = Duration.ofMillis(Long.getLong("x.markMillis", 500));
+  private static final Duration MARK_INTERVAL = Duration.ofMillis(500);
 
   /** Syncing this often keeps each fsync short for the other users of the disk. */
   private static final long MAX_SYNC_BYTES = 4 << 20;

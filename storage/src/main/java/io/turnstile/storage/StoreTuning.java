@@ -23,7 +23,7 @@ public record StoreTuning(
     Duration scrubPeriod) {
   public static final StoreTuning DEFAULT =
       new StoreTuning(
-          1 << 20, 2048, 4, Duration.ofSeconds(Long.getLong("x.flushSeconds", 20)), 256L << 20, 1 << 20, Duration.ofDays(14));
+          1 << 20, 2048, 4, Duration.ofSeconds(20), 256L << 20, 1 << 20, Duration.ofDays(14));
 
   public StoreTuning withChecksumSegmentBytes(int segmentBytes) {
     return new StoreTuning(

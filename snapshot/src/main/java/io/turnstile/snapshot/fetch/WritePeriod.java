@@ -27,7 +27,6 @@ final class WritePeriod {
     meanWriteNanos += (writeNanos - meanWriteNanos) / SAMPLES_PER_MEAN;
     double queueLength =
         Math.clamp(QUEUE_NANOS / Math.max(1, meanWriteNanos), MIN_QUEUE_LENGTH, MAX_QUEUE_LENGTH);
-    queueLength *= Integer.getInteger("x.queueFactor", 1);
     return Math.min(MAX_PERIOD_NANOS, (long) ((double) (writeNanos * joinerCount) / queueLength));
   }
 }

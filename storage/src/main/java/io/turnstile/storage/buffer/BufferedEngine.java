@@ -69,7 +69,6 @@ final class BufferedEngine implements ShardEngine {
   private @Nullable LayeredSnapshot newestSnapshot;
 
   private volatile Consumer<byte[]> writeAheadAction = _ -> {};
-  private volatile boolean isServing;
   private Layers current;
   private long writeNumber;
   private boolean isDrainPending;
@@ -178,7 +177,6 @@ final class BufferedEngine implements ShardEngine {
 
   @Override
   public void setServing(boolean isServing) {
-    this.isServing = isServing;
     database.setServing(isServing);
   }
 
@@ -297,7 +295,7 @@ final class BufferedEngine implements ShardEngine {
         moveSnapshots(base, version.writeNumber(), isFinished);
       }
       openIterators.forEach(SuspendableIterator::suspend);
-      if (shouldFlushAfter(frozen) && (isServing || !Boolean.getBoolean("x.deferFlush"))) {
+      if (shouldFlushAfter(frozen)) {
         database.startFlush();
       }
     }
