@@ -27,19 +27,6 @@ final class SystemCalls {
   /** A {@code struct sched_param} of zeros, as every policy but the real-time ones requires. */
   private static final long ZERO_PARAMETER_ADDRESS = Arena.global().allocate(64, 8).address();
 
-  private static final MethodHandle SYSCALL =
-      linkFunction("syscall", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG);
-
-  static void trySetSlice(int threadId, int niceValue, long sliceNanos) {
-    try (var arena = Arena.ofConfined()) {
-      var attributes = arena.allocate(48, 8);
-      attributes.set(JAVA_INT, 0, 48);
-      attributes.set(JAVA_INT, 16, niceValue);
-      attributes.set(JAVA_LONG, 24, sliceNanos);
-      var _ = callFunction(SYSCALL, 314L, (long) threadId, attributes.address(), 0L);
-    }
-  }
-
   private SystemCalls() {}
 
   static int getOwnNiceValue() {

@@ -98,16 +98,6 @@ final class ThreadPriorities {
       }
       if (increment != ThreadRole.IDLE) {
         SystemCalls.trySetNiceValue(threadId, baseNiceValue + increment);
-        long sliceMicros =
-            switch (role) {
-              case MAINTENANCE, OPTIMIZING_COMPILER, BACKGROUND, WARM_UP -> Long.getLong("x.long", 0);
-              case BASELINE_COMPILER -> duty == Duty.ACTIVE ? 0 : Long.getLong("x.long", 0);
-              case COPY -> Long.getLong("x.short", 0);
-              case COMMIT, COLLECTOR -> Long.getLong("x.commit", 0);
-              case OTHER -> duty == Duty.JOINING ? Long.getLong("x.short", 0) : 0;
-              case STATEMENT -> 0;
-            };
-        SystemCalls.trySetSlice(threadId, baseNiceValue + increment, sliceMicros * 1000);
       }
     } catch (IOException e) {
       logger.debug("thread={} has exited", threadDirectory, e);

@@ -47,7 +47,7 @@ final class DiskPacer implements Executor {
    * slow. Only a paced sync makes the writes pause then. See journal/shared-disk.md.
    */
   Executor getSyncExecutor() {
-    return isPacing() && !(Boolean.getBoolean("x.freeSyncs") && period.isFast()) ? this : context.syncWorkers();
+    return isPacing() ? this : context.syncWorkers();
   }
 
   @Override

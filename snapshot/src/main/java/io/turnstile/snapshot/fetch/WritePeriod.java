@@ -20,11 +20,7 @@ final class WritePeriod {
   /** Bounds the pause after a write that measured a stall of the disk or of this process. */
   private static final long MAX_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private volatile long meanWriteNanos;
-
-  boolean isFast() {
-    return meanWriteNanos < QUEUE_NANOS / 8;
-  }
+  private long meanWriteNanos;
 
   /** Returns the period of a write that has waited {@code writeNanos} for the disk. */
   long recordWrite(long writeNanos, long joinerCount) {
