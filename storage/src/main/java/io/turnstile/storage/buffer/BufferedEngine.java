@@ -69,7 +69,6 @@ final class BufferedEngine implements ShardEngine {
   private @Nullable LayeredSnapshot newestSnapshot;
 
   private volatile Consumer<byte[]> writeAheadAction = _ -> {};
-  private volatile boolean isServing;
   private Layers current;
   private long writeNumber;
   private boolean isDrainPending;
@@ -78,9 +77,6 @@ final class BufferedEngine implements ShardEngine {
   private long drainedWriteNumber;
   private int drainedOffset;
   private KeyGaps drainedGaps = new KeyGaps();
-
-  /** {@link #maintenanceCount} at the end of the last drain. Guarded by {@code drainLock}. */
-  private long drainedMaintenanceCount;
 
   BufferedEngine(
       BaseEngine database, BufferPool pool, RowPageCache pageCache, Executor drainExecutor) {
@@ -180,9 +176,8 @@ final class BufferedEngine implements ShardEngine {
   }
 
   @Override
-  public void setServing(boolean shouldServe) {
-    isServing = shouldServe;
-    database.setServing(shouldServe);
+  public void setServing(boolean isServing) {
+    database.setServing(isServing);
   }
 
   @Override
@@ -303,19 +298,15 @@ final class BufferedEngine implements ShardEngine {
       if (shouldFlushAfter(frozen)) {
         database.startFlush();
       }
-      drainedMaintenanceCount = maintenanceCount.get();
     }
   }
 
   /**
    * Narrow rows cost mostly their insertion, which is fastest into an empty memtable. Wide rows
-   * cost mostly their compaction, of which larger tables need less. Until the shard serves, its
-   * compaction waits for as long as level 0 has few files, so it flushes only if drains are more
-   * frequent than maintenance, as in a replay. See journal/joiner-flushes.md.
+   * cost mostly their compaction, of which larger tables need less.
    */
-  private boolean shouldFlushAfter(BufferVersion drained) {
-    return (isServing || drainedMaintenanceCount == maintenanceCount.get())
-        && drained.endOffset() > 0
+  private static boolean shouldFlushAfter(BufferVersion drained) {
+    return drained.endOffset() > 0
         && drained.buffer().getUsedPercent() > 50
         && drained.buffer().getWideRecordBytes() < drained.endOffset() / 2;
   }

@@ -7,10 +7,7 @@ import io.turnstile.log.Mutation;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.storage.ShardEngine;
 import io.turnstile.storage.ShardException;
-import io.turnstile.storage.buffer.BaseEngine;
-import io.turnstile.storage.buffer.NodeBuffers;
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +17,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -93,45 +89,6 @@ final class CompactionTest {
       assertThat(settings.getPacer().getLimiter().getBytesPerSecond())
           .isEqualTo(CompactionPacer.MIN_BYTES_PER_SECOND);
       assertThat(new SystemDisk().listDirectory(shard, "OPTIONS-\\d+")).isEqualTo(optionsFiles);
-    }
-  }
-
-  @Test
-  void flushesAfterRareDrainsOnlyIfTheShardServes() {
-    assertThat(countFlushesAfterDrains(/* isServing= */ false, /* areDrainsRare= */ true)).isZero();
-    assertThat(countFlushesAfterDrains(/* isServing= */ false, /* areDrainsRare= */ false))
-        .isPositive();
-    assertThat(countFlushesAfterDrains(/* isServing= */ true, /* areDrainsRare= */ true))
-        .isPositive();
-  }
-
-  /** Fills about ten buffers, and drains them on the writer's thread. */
-  private int countFlushesAfterDrains(boolean isServing, boolean areDrainsRare) {
-    Path shard = directory.resolve("shard-" + isServing + "-" + areDrainsRare);
-    try (var largeFactory = new RocksDbEngineFactory(NATIVE_DIRECTORY, 64 << 20, 256 << 10)) {
-      largeFactory.createEngine(shard, STATE);
-      RocksDbEngine database = largeFactory.openDatabase(shard, /* shouldCreate= */ false);
-      var flushCount = new AtomicInteger();
-      var countingDatabase =
-          (BaseEngine)
-              Proxy.newProxyInstance(
-                  BaseEngine.class.getClassLoader(),
-                  new Class<?>[] {BaseEngine.class},
-                  (_, method, arguments) -> {
-                    flushCount.addAndGet(method.getName().equals("startFlush") ? 1 : 0);
-                    return method.invoke(database, arguments);
-                  });
-      ShardEngine engine =
-          new NodeBuffers(256 << 10, () -> 1, _ -> {}, 1).createEngine(countingDatabase);
-      engine.setServing(isServing);
-      var random = new Random(1);
-      for (int index = 0; index < 1000; index++) {
-        if (areDrainsRare) {
-          engine.runMaintenance();
-        }
-        engine.write(List.of(createPut(1, index, 50, random)), STATE);
-      }
-      return flushCount.get();
     }
   }
 
