@@ -39,7 +39,9 @@ public final class CodeWarmer {
   /** A UUID follows, so that the name cannot be that of an operator's directory. */
   private static final String DIRECTORY_PREFIX = "warm-up-";
 
-  /** Covers the calls after which C1 compiles a method. With an AOT cache, the launcher lowers both. */
+  /**
+   * Covers the calls after which C1 compiles a method. With an AOT cache, the launcher lowers both.
+   */
   private static final int ROUND_COUNT = Integer.getInteger("turnstile.warmUpRoundCount", 300);
 
   /** Other local users can reach the scratch node's port, so it has a password of its own. */

@@ -13,6 +13,7 @@ import java.util.UUID;
 final class SyntheticClient {
   private static final int OWNER_ID = 1;
   private static final int ITEM_COUNT = 50;
+  private static final String SERIALIZATION_FAILURE = "40001";
 
   private static final String SCHEMA =
       """
@@ -66,8 +67,25 @@ final class SyntheticClient {
     connection.setAutoCommit(true);
   }
 
-  /** Runs a read, a write of one statement and, in every second round, an explicit transaction. */
+  /**
+   * A serialization failure ends only the round: a thread that gets no processor loses its locks.
+   */
   void runRound(long roundIndex) throws SQLException {
+    try {
+      runStatements(roundIndex);
+    } catch (SQLException e) {
+      if (!SERIALIZATION_FAILURE.equals(e.getSQLState())) {
+        throw e;
+      }
+      if (!connection.getAutoCommit()) {
+        connection.rollback();
+        connection.setAutoCommit(true);
+      }
+    }
+  }
+
+  /** Runs a read, a write of one statement and, in every second round, an explicit transaction. */
+  private void runStatements(long roundIndex) throws SQLException {
     int itemId = (int) (roundIndex % ITEM_COUNT);
     String note = "round " + roundIndex;
     executeStatement(READ_ITEMS, OWNER_ID, itemId);
