@@ -1,4 +1,4 @@
--- Each statement exceeds the 16 MiB of the test's query memory, unless it spills.
+-- Most statements exceed the 16 MiB of the test's query memory, unless it spills.
 CREATE TABLE customers (id int PRIMARY KEY, email text, region int)
 INSERT INTO customers SELECT g, repeat(md5(g::text), 8), g % 7 FROM generate_series(1, 10000) g
 CREATE VIEW orders AS SELECT g AS id, g * 7919 % 10007 AS customer_id, CASE WHEN g % 10 > 0 THEN repeat(md5((g % 40000)::text), 8) END AS token, g % 977 * 0.25 AS price FROM generate_series(1, 60000) g

@@ -95,7 +95,7 @@ final class IndexBuild {
           .scanRange(declaration.primaryIndex().getKeyRange());
       try (ExecutorService executor = ParallelScan.createExecutor(threadCount + 1)) {
         writeChunks(
-            sorter.sortEntries(executor, () -> {}),
+            sorter.sortEntries(executor, steps::checkInterruption),
             executor,
             Math.min(threadCount + 1, MAX_CONCURRENT_CHUNK_COUNT));
       }

@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A stable sort of rows by the bytes of {@link SortKeys}, which spills to a temporary file. */
 public final class RowSorter {
-  /** A larger buffer leaves the processor's cache, and its sort cannot be canceled. */
-  private static final long MAX_BUFFER_BYTES = 2 << 20;
+  /**
+   * A larger buffer leaves the processor's cache, and its sort cannot be canceled. From 2 MiB on,
+   * an array takes a whole region of G1, and its allocation can start a collection.
+   */
+  private static final long MAX_BUFFER_BYTES = 2000 << 10;
 
   private final Workspace workspace;
   private final RowSerializer serializer;
