@@ -117,6 +117,8 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [`UPDATE` and `DELETE` in bounded memory and linear time](streaming-modifications.md)
 - [Matching PostgreSQL's types and functions](types-and-functions.md)
 - [System catalogs](client-introspection.md)
+- [Schemas, and catalog lookups by OID](schemas.md)
+- [Roles and privileges](privileges.md)
 - [Threads and memory of SQL connections](connection-threads.md)
 - [A scheduler for statements](statement-scheduler.md)
 - [Traffic for new replicas, and a drain without errors](load-balancing.md)

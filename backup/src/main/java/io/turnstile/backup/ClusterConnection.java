@@ -46,7 +46,8 @@ public record ClusterConnection(ClusterEndpoints endpoints, NettyNetwork network
     Release.CURRENT.checkSupports("the cluster", getClusterVersion(status));
     NettyNetwork network;
     try {
-      network = NettyNetwork.createClient(endpoints.getSecrets().map(SecretsDirectory::getPeerTls));
+      network =
+          NettyNetwork.createClient(endpoints.getSecrets().map(SecretsDirectory::getClientPeerTls));
     } catch (IllegalArgumentException e) {
       throw BackupException.createInvalidValueError(
           "--secrets-dir", String.valueOf(e.getMessage()));
@@ -145,7 +146,9 @@ public record ClusterConnection(ClusterEndpoints endpoints, NettyNetwork network
       Address address, List<SlotChange> changes) {
     return network.call(
         address,
-        BackupProtocol.CHANGE_SLOTS,
+        changes.stream().allMatch(BackupProtocol::isArchiveChange)
+            ? BackupProtocol.CHANGE_ARCHIVE_SLOTS
+            : BackupProtocol.CHANGE_SLOTS,
         new BackupProtocol.SlotChanges(getClusterId(), changes),
         BackupProtocol.SLOT_CHANGE_TIMEOUT.plusSeconds(1));
   }

@@ -573,7 +573,7 @@ final class ArchiveWriterTest {
                 getBounds(), batches.getLast().getTerm(), isSequencer, List.of());
           });
       registerHandler(
-          BackupProtocol.CHANGE_SLOTS,
+          BackupProtocol.CHANGE_ARCHIVE_SLOTS,
           request -> {
             RetentionSlot slot =
                 switch (request.changes().getFirst()) {

@@ -1,5 +1,6 @@
 package io.turnstile.cli;
 
+import io.turnstile.pgwire.PgUser;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.SecretsDirectory;
 import io.turnstile.server.SecretsGenerator;
@@ -51,7 +52,7 @@ final class SecretsCommand {
     spec.commandLine()
         .getOut()
         .printf(
-            "Created %s%n  for nodes:   ca.crt, node.crt, node.key, users%n  for clients: ca.crt, and the passwords of turnstile, writer and reader in pgpass%n",
+            "Created %s%n  for nodes:   ca.crt, node.crt, node.key, users%n  for backups: ca.crt, backup.crt, backup.key%n  for clients: ca.crt, and the passwords of turnstile, writer and reader in pgpass%n",
             secrets.path());
   }
 
@@ -89,5 +90,31 @@ final class SecretsCommand {
     spec.commandLine()
         .getOut()
         .println("The password of " + name + " is in " + secrets.getPasswordFile());
+  }
+
+  @Command(
+      name = "export-users",
+      description =
+          "Print the SQL that stores users of the users file as roles, with their passwords and privileges.")
+  void exportUsers(
+      @Option(
+              names = "--dir",
+              required = true,
+              paramLabel = "S",
+              description = "The secrets directory.")
+          Path directory,
+      @Parameters(paramLabel = "NAME", description = "Default: all users.")
+          @Nullable List<String> names)
+      throws IOException {
+    List<PgUser> users = new SecretsDirectory(directory).readUsers();
+    for (String name : Objects.requireNonNullElse(names, List.<String>of())) {
+      if (users.stream().noneMatch(user -> user.name().equals(name))) {
+        throw Options.createUsageError("NAME '" + name + "' is not in the users file");
+      }
+    }
+    users.stream()
+        .filter(user -> names == null || names.contains(user.name()))
+        .forEach(user -> spec.commandLine().getOut().print(user.formatAsRole()));
+    spec.commandLine().getOut().flush();
   }
 }

@@ -527,11 +527,11 @@ final class ArchiveTest {
     assertThat(Path.of("../docs/backup.md"))
         .content()
         .contains(
-            "secrets/{ca.crt,node.crt,node.key} /etc/turnstile/archive-secrets",
+            "secrets/{ca.crt,backup.crt,backup.key} /etc/turnstile/archive-secrets",
             "grep ':reader:' secrets/pgpass");
     SecretsDirectory secrets = cluster.getSecrets().orElseThrow();
     Path installed = Files.createDirectory(directory.resolve("archive-secrets"));
-    for (String name : List.of("ca.crt", "node.crt", "node.key")) {
+    for (String name : List.of("ca.crt", "backup.crt", "backup.key")) {
       Files.copy(secrets.path().resolve(name), installed.resolve(name));
     }
     Files.write(

@@ -6,8 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.cli.LocalCluster.NodeOptions;
+import io.turnstile.log.RetentionSlot;
+import io.turnstile.sequencer.SlotChange;
 import io.turnstile.server.SecretsDirectory;
 import io.turnstile.server.SecretsGenerator;
+import io.turnstile.server.backup.BackupProtocol;
+import io.turnstile.transport.Address;
+import io.turnstile.transport.NettyNetwork;
+import io.turnstile.transport.RpcMethod;
+import io.turnstile.transport.TrafficClass;
 import io.turnstile.workload.Queries;
 import java.net.Socket;
 import java.net.http.HttpRequest;
@@ -17,9 +24,11 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -147,6 +156,77 @@ final class SecurityTest {
     Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("rw-r-----"));
     testCluster.restart(node);
     assertThat(getMode(shardsDirectory)).isEqualTo("rwx------");
+  }
+
+  @Test
+  void backupKeyTakesBackupsButCannotActAsANode(@TempDir Path directory) throws Exception {
+    LocalCluster cluster = testCluster.start(1);
+    LocalNode node = cluster.getNode(0);
+    var secrets = new SecretsDirectory(Files.createDirectory(directory.resolve("secrets")));
+    for (String name : List.of("ca.crt", "backup.crt", "backup.key", "pgpass")) {
+      Files.copy(
+          cluster.getSecrets().orElseThrow().path().resolve(name), secrets.path().resolve(name));
+    }
+    try (Connection connection = testCluster.connect(node)) {
+      Queries.execute(connection, "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')");
+    }
+    TestCluster.runCommand(
+            "backup",
+            "--endpoints=" + node.getHttpAddress(),
+            "--secrets-dir=" + secrets.path(),
+            "--user=reader",
+            "--output=" + directory.resolve("backup"))
+        .assertSuccess();
+
+    Duration timeout = TestCluster.TIMEOUT;
+    try (var network = NettyNetwork.createClient(Optional.of(secrets.getClientPeerTls()));
+        var listener =
+            NettyNetwork.listen(
+                new Address("127.0.0.1", 0), Optional.of(secrets.getClientPeerTls()))) {
+      var empty = new RpcMethod.Empty();
+      RetentionSlot feed =
+          network
+              .call(node.getPeerAddress(), BackupProtocol.DESCRIBE_SLOTS, empty, timeout)
+              .join()
+              .slots()
+              .getFirst()
+              .slot();
+      var drop =
+          new BackupProtocol.SlotChanges(
+              UUID.fromString(testCluster.getStatus(node).clusterId()),
+              List.of(new SlotChange.Drop(feed.name(), feed.ownerEpoch())));
+      assertThatThrownBy(
+              () ->
+                  network
+                      .call(
+                          node.getPeerAddress(), BackupProtocol.CHANGE_ARCHIVE_SLOTS, drop, timeout)
+                      .join())
+          .hasMessageContaining("slot of an archive");
+      for (String name :
+          List.of(
+              "slots.change",
+              "sequencer.control.v1",
+              "sequencer.exchange.v1",
+              "consensus.append",
+              "verify.rewriteFromLog",
+              "sql.signal")) {
+        var method =
+            RpcMethod.of(name, TrafficClass.CONTROL, RpcMethod.Empty.class, RpcMethod.Empty.class);
+        assertThatThrownBy(() -> network.call(node.getPeerAddress(), method, empty, timeout).join())
+            .as(name)
+            .hasMessageContaining("UNKNOWN_METHOD");
+      }
+      assertThatThrownBy(
+              () ->
+                  network
+                      .call(
+                          new Address("127.0.0.1", listener.getPort()),
+                          BackupProtocol.DESCRIBE_SLOTS,
+                          empty,
+                          timeout)
+                      .join())
+          .hasStackTraceContaining("Extended key usage");
+    }
   }
 
   private void assertHealthChecksPassIdleConnections(LocalNode node) throws Exception {

@@ -4,6 +4,7 @@ import io.netty.handler.ssl.SslContext;
 import io.turnstile.sql.access.FileRole;
 import java.net.SocketAddress;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The server certificate and the users, which can change at any time. With it, every connection
@@ -23,6 +24,9 @@ public interface PgSecurity {
         .anyMatch(user -> user.name().equals(userName) && user.role().includes(role));
   }
 
-  /** Reports a wrong password or an unknown user. {@code userName} is the client's raw input. */
-  void recordFailedLogin(String userName, SocketAddress clientAddress);
+  /**
+   * Reports a wrong password. The name of an unknown user is omitted, because it can be a mistyped
+   * password.
+   */
+  void recordFailedLogin(Optional<String> userName, SocketAddress clientAddress);
 }

@@ -2,7 +2,10 @@ package io.turnstile.pgwire;
 
 import io.turnstile.runtime.TextFiles;
 import io.turnstile.sql.access.FileRole;
+import io.turnstile.sql.access.RoleDefinition;
+import io.turnstile.sql.access.Roles;
 import io.turnstile.sql.access.ScramVerifier;
+import io.turnstile.sql.parser.Identifiers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -43,6 +46,23 @@ public record PgUser(String name, FileRole role, ScramVerifier verifier) {
 
   public String format() {
     return name + " " + role.getDisplayName() + " " + verifier.format();
+  }
+
+  /** Returns the statements that give the stored role of this name the meaning of this line. */
+  public String formatAsRole() {
+    RoleDefinition definition = Roles.translateFileUser(name, 0, role);
+    String quotedName = Identifiers.quote(name);
+    var script = new StringBuilder("ALTER ROLE " + quotedName);
+    for (RoleDefinition.Attribute attribute : RoleDefinition.Attribute.values()) {
+      script.append(definition.hasAttribute(attribute) ? " " : " NO").append(attribute);
+    }
+    script.append(" PASSWORD ").append(Identifiers.quoteLiteral(verifier.format())).append(";\n");
+    definition
+        .memberships()
+        .forEach(
+            membership ->
+                script.append("GRANT " + membership.roleName() + " TO " + quotedName + ";\n"));
+    return script.toString();
   }
 
   private static PgUser parseLine(String line) {

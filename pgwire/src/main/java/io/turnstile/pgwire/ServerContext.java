@@ -5,6 +5,7 @@ import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.access.FileRole;
+import io.turnstile.sql.access.RoleDefinition;
 import io.turnstile.sql.access.ScramVerifier;
 import io.turnstile.sql.session.Session;
 import io.turnstile.sql.session.SessionFactory;
@@ -90,17 +91,47 @@ final class ServerContext {
     return configuration.security().isPresent();
   }
 
-  /** Returns the user, or one that cannot log in, so that clients cannot tell which names exist. */
-  PgUser getUser(String name) {
+  /** Returns the user of the users file, or else the stored role. */
+  Account getAccount(String name) {
     List<PgUser> users = getSecurity().getUsers();
+    for (PgUser user : users) {
+      if (user.name().equals(name)) {
+        return Account.ofFileUser(name, user.role(), Optional.of(user.verifier()));
+      }
+    }
+    return sessions
+        .findStoredRole(name, /* isStrict= */ true)
+        .map(Account::ofRole)
+        .orElseGet(() -> Account.ofUnknownUser(name));
+  }
+
+  /** Returns a verifier that no password matches, and whose salt is stable like that of a user. */
+  ScramVerifier createUnmatchableVerifier(String name) {
     byte[] secret =
-        users.stream()
+        getSecurity().getUsers().stream()
             .map(PgUser::format)
             .collect(Collectors.joining("\n", "users:", ""))
             .getBytes(StandardCharsets.UTF_8);
-    var unknownUser =
-        new PgUser(name, FileRole.READ_ONLY, ScramVerifier.createUnmatchable(secret, name));
-    return users.stream().filter(user -> user.name().equals(name)).findFirst().orElse(unknownUser);
+    return ScramVerifier.createUnmatchable(secret, name);
+  }
+
+  /**
+   * Without security, any other name than that of a role with {@code LOGIN} is an administrator's.
+   */
+  Account getTrustedAccount(String name) {
+    return sessions
+        .findStoredRole(name, /* isStrict= */ false)
+        .filter(role -> role.hasAttribute(RoleDefinition.Attribute.LOGIN))
+        .map(Account::ofRole)
+        .orElseGet(() -> Account.ofFileUser(name, FileRole.ADMIN, Optional.empty()));
+  }
+
+  /** Tells the sessions which names the users file has. */
+  void publishFileUsers() {
+    if (isSecure()) {
+      sessions.setFileUsers(
+          getSecurity().getUsers().stream().collect(Collectors.toMap(PgUser::name, PgUser::role)));
+    }
   }
 
   /** Counts {@code session} against the connection limit, and returns its cancellation key. */

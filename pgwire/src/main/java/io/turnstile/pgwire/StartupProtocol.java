@@ -2,7 +2,8 @@ package io.turnstile.pgwire;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
-import io.turnstile.sql.access.FileRole;
+import io.turnstile.sql.access.Identity;
+import io.turnstile.sql.access.ScramVerifier;
 import io.turnstile.sql.function.SystemFunctions;
 import java.net.SocketAddress;
 import java.util.ArrayList;
@@ -17,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Handles the startup message and authentication. Every error ends the connection. */
 final class StartupProtocol {
   /** An authenticated client and the settings that it asked for. */
-  record Login(
-      String userName, FileRole role, Map<String, String> settings, boolean isReplication) {}
+  record Login(Identity.Login user, Map<String, String> settings, boolean isReplication) {}
 
   private static final int PROTOCOL_VERSION = 3 << 16;
   private static final int AUTHENTICATION_OK = 0;
@@ -41,7 +41,7 @@ final class StartupProtocol {
   private Optional<byte[]> channelBinding = Optional.empty();
 
   /** Read together with the exchange's verifier, because the users can change in between. */
-  private FileRole authenticatingRole = FileRole.READ_ONLY;
+  private Account account = Account.ofUnknownUser("");
 
   StartupProtocol(ServerContext server, MessageWriter writer, SocketAddress clientAddress) {
     this.clientAddress = clientAddress;
@@ -55,7 +55,7 @@ final class StartupProtocol {
       readStartupMessage(message.createReader());
       server.getSessions().checkServing();
       if (!server.isSecure()) {
-        return Optional.of(completeLogin(FileRole.ADMIN));
+        return Optional.of(completeLogin(server.getTrustedAccount(userName)));
       }
       if (tls.isEmpty()) {
         throw new SqlException(
@@ -140,11 +140,12 @@ final class StartupProtocol {
     if (!listMechanisms().contains(mechanism)) {
       throw Message.createViolation("the SASL mechanisms are " + listMechanisms());
     }
-    PgUser user = server.getUser(userName);
-    authenticatingRole = user.role();
+    account = server.getAccount(userName);
+    // Clients must not be able to tell which roles exist.
+    ScramVerifier verifier =
+        account.verifier().orElseGet(() -> server.createUnmatchableVerifier(userName));
     exchange =
-        new ScramExchange(
-            user.verifier(), mechanism, channelBinding, reader.readText(reader.readInt()));
+        new ScramExchange(verifier, mechanism, channelBinding, reader.readText(reader.readInt()));
     reader.expectEnd();
     writer.writeAuthentication(AUTHENTICATION_SASL_CONTINUE, exchange.getServerFirstMessage());
   }
@@ -153,16 +154,16 @@ final class StartupProtocol {
     Optional<String> serverFinalMessage =
         startedExchange.verifyClientFinalMessage(clientFinalMessage);
     if (serverFinalMessage.isEmpty()) {
-      server.getSecurity().recordFailedLogin(userName, clientAddress);
+      server.getSecurity().recordFailedLogin(account.verifier().map(_ -> userName), clientAddress);
       throw new SqlException(
           SqlState.INVALID_PASSWORD,
           "password authentication failed for user \"" + userName + "\"");
     }
     writer.writeAuthentication(AUTHENTICATION_SASL_FINAL, serverFinalMessage.get());
-    return completeLogin(authenticatingRole);
+    return completeLogin(account);
   }
 
-  private Login completeLogin(FileRole role) {
+  private Login completeLogin(Account authenticated) {
     writer.writeAuthentication(AUTHENTICATION_OK, "");
     String name = databaseName.isEmpty() ? userName : databaseName;
     if (!name.equals(SystemFunctions.DATABASE_NAME)) {
@@ -170,12 +171,13 @@ final class StartupProtocol {
               SqlState.INVALID_CATALOG_NAME, "database \"" + name + "\" does not exist")
           .withHint("The only database is \"" + SystemFunctions.DATABASE_NAME + "\".");
     }
-    if (isReplication && !role.includes(FileRole.REPLICATION)) {
+    if (isReplication && !authenticated.canReplicate()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied: user \"%s\" has role %s, and a replication connection requires replication or admin"
-              .formatted(userName, role.getDisplayName()));
+          "permission denied: user \""
+              + userName
+              + "\" needs REPLICATION for a replication connection");
     }
-    return new Login(userName, role, settings, isReplication);
+    return new Login(authenticated.login(), settings, isReplication);
   }
 }

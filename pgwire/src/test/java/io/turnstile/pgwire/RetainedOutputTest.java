@@ -6,6 +6,7 @@ import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.TestTransactionManager;
 import io.turnstile.sql.access.FileRole;
+import io.turnstile.sql.access.Identity;
 import io.turnstile.sql.session.ClientConnection;
 import io.turnstile.sql.session.SessionFactory;
 import java.net.InetSocketAddress;
@@ -133,7 +134,8 @@ final class RetainedOutputTest {
             () -> {},
             () -> {},
             (ClientConnection client) ->
-                sessions.openSession("turnstile", FileRole.ADMIN, Map.of(), client));
+                sessions.openSession(
+                    new Identity.FileLogin("turnstile", FileRole.ADMIN), Map.of(), client));
 
     finishMessage(
         protocol,

@@ -16,6 +16,7 @@ import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.runtime.SystemEnvironment;
 import io.turnstile.server.backup.ArchiveMonitor;
+import io.turnstile.server.backup.BackupProtocol;
 import io.turnstile.server.backup.BackupSource;
 import io.turnstile.server.backup.RemovalGuard;
 import io.turnstile.server.http.HttpServer;
@@ -64,6 +65,7 @@ public final class Node {
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration REVOCATION_POLL_INTERVAL = Duration.ofMillis(250);
   private static final int FEED_HEAP_DIVISOR = 16;
   private static final Logger logger = LoggerFactory.getLogger(Node.class);
 
@@ -110,6 +112,7 @@ public final class Node {
         new ClientActivity(System::nanoTime, core.getOrigin().getStatistics()::getTransactionCount);
     ClusterVersionQuery.registerHandler(network, core);
     archives = BackupSource.registerHandlers(environment, network, core);
+    network.allowRestrictedCalls(BackupProtocol.RESTRICTED_METHOD_NAMES);
     replicationSlots =
         new ClusterSlots(
             new FeedContext(
@@ -323,6 +326,12 @@ public final class Node {
       Optional<NodeSecrets> security, SqlEngine sqlEngine, SessionRegistry sessions) {
     var leaseMonitor = new LeaseMonitor(core.getOrigin(), System::nanoTime);
     leaseMonitor.startScanning();
+    var sessionFactory =
+        new SessionFactory(
+            sqlEngine, core.getOrigin(), sessions, configuration.minLoggedDuration(), leaseMonitor);
+    environment
+        .createEventLoop("revocations")
+        .scheduleRepeatedly(REVOCATION_POLL_INTERVAL, sessionFactory::enforceRevocations);
     try {
       return PgServer.start(
           new PgServerConfiguration(
@@ -333,12 +342,7 @@ public final class Node {
               budgets.messages(),
               Optional.of(replicationSlots),
               "sql-"),
-          new SessionFactory(
-              sqlEngine,
-              core.getOrigin(),
-              sessions,
-              configuration.minLoggedDuration(),
-              leaseMonitor));
+          sessionFactory);
     } catch (IOException e) {
       throw new StartupException(
           "cannot listen on --sql-listen " + configuration.sqlListenAddress(), e);

@@ -1,6 +1,7 @@
 package io.turnstile.server;
 
 import io.turnstile.pgwire.PgUser;
+import io.turnstile.runtime.SystemDisk;
 import io.turnstile.runtime.TextFiles;
 import io.turnstile.transport.PeerTls;
 import java.io.IOException;
@@ -35,6 +36,24 @@ public record SecretsDirectory(Path path) {
 
   public PeerTls getPeerTls() {
     return new PeerTls(getNodeCertificateFile(), getNodeKeyFile(), getCaCertificateFile());
+  }
+
+  public Path getBackupCertificateFile() {
+    return path.resolve("backup.crt");
+  }
+
+  public Path getBackupKeyFile() {
+    return path.resolve("backup.key");
+  }
+
+  /**
+   * Returns the files of a backup or an archiver: the restricted ones, unless it has the node's
+   * key.
+   */
+  public PeerTls getClientPeerTls() {
+    return new SystemDisk().exists(getBackupKeyFile()) && !new SystemDisk().exists(getNodeKeyFile())
+        ? new PeerTls(getBackupCertificateFile(), getBackupKeyFile(), getCaCertificateFile())
+        : getPeerTls();
   }
 
   /** Returns the certificates of a PEM file, of which there is at least one. */

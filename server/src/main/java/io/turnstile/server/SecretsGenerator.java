@@ -4,6 +4,7 @@ import io.turnstile.pgwire.PgUser;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.sql.access.FileRole;
 import io.turnstile.sql.access.ScramVerifier;
+import io.turnstile.transport.PeerTls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,8 +24,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Creates a secrets directory. The CA's private key is discarded, so the node certificate is the
- * only one that the CA can ever have signed.
+ * Creates a secrets directory. The CA's private key is discarded, so the certificates of nodes and
+ * backups are the only ones that the CA can ever have signed.
  */
 public final class SecretsGenerator {
   private static final int VALIDITY_DAYS = 3650;
@@ -118,6 +119,20 @@ public final class SecretsGenerator {
         "ExtendedKeyUsage=serverAuth,clientAuth",
         "-ext",
         "SubjectAlternativeName=" + alternativeNames);
+    // It cannot authenticate a server, so its holder cannot pose as a node to clients or to peers.
+    generateKeyPair(
+        storeFile,
+        password,
+        "-alias",
+        "backup",
+        "-signer",
+        "ca",
+        "-dname",
+        PeerTls.RESTRICTED_SUBJECT,
+        "-ext",
+        "KeyUsage:critical=digitalSignature",
+        "-ext",
+        "ExtendedKeyUsage:critical=clientAuth");
     KeyStore store = KeyStore.getInstance(storeFile.toFile(), password.toCharArray());
     Files.delete(storeFile);
     writePem(
@@ -128,6 +143,14 @@ public final class SecretsGenerator {
         secrets.getNodeKeyFile(),
         "PRIVATE KEY",
         store.getKey("node", password.toCharArray()).getEncoded());
+    writePem(
+        secrets.getBackupCertificateFile(),
+        "CERTIFICATE",
+        store.getCertificate("backup").getEncoded());
+    writePem(
+        secrets.getBackupKeyFile(),
+        "PRIVATE KEY",
+        store.getKey("backup", password.toCharArray()).getEncoded());
   }
 
   /**

@@ -1,8 +1,11 @@
 package io.turnstile.sql;
 
+import io.turnstile.sql.access.Authorizer;
+import io.turnstile.sql.access.Privilege;
+import io.turnstile.sql.access.Requirement;
+import io.turnstile.sql.access.Securable;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.ColumnDefinition;
-import io.turnstile.sql.catalog.NameResolver;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.executor.TableWriter;
 import io.turnstile.sql.expression.DeferredActions;
@@ -36,9 +39,12 @@ final class CopyInserter implements RowInserter {
       ExecutionContext context,
       EngineServices services) {
     var catalog = new Catalog(transaction);
+    Authorizer authorizer = services.createAuthorizer(transaction, context);
     var planner = new TablePlanner(catalog);
-    TableDefinition table = new NameResolver(catalog, context.getSearchPath()).getTable(tableName);
+    TableDefinition table =
+        authorizer.createResolver(catalog, context.getSearchPath()).getTable(tableName);
     List<Integer> columnIndexes = table.getCopiedColumnIndexes(columnNames);
+    authorizer.require(Requirement.ofColumns(Securable.of(table), Privilege.INSERT, columnIndexes));
     for (int columnIndex : columnIndexes) {
       ColumnDefinition column = table.columns().get(columnIndex);
       columns.add(new ResultColumn(column.name(), column.getType(), column.typeModifier()));

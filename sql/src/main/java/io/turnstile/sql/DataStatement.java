@@ -1,5 +1,6 @@
 package io.turnstile.sql;
 
+import io.turnstile.sql.access.Authorizer;
 import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
@@ -138,6 +139,8 @@ final class DataStatement implements SqlStatement {
             new StatementValues(literals, zone, null),
             transaction,
             context.getSearchPath(),
+            services.createAuthorizer(transaction, context),
+            /* isExecuted= */ false,
             services)
         .description();
   }
@@ -223,7 +226,8 @@ final class DataStatement implements SqlStatement {
       @Nullable Object[] parameters,
       ExecutionContext context,
       boolean isSuspendable) {
-    StatementPlan plan = getPlan(transaction, parameters, context);
+    StatementPlan plan =
+        getPlan(transaction, parameters, context, services.createAuthorizer(transaction, context));
     return createRun(
         plan,
         transaction,
@@ -265,7 +269,8 @@ final class DataStatement implements SqlStatement {
       CommandView view,
       @Nullable Object[] parameters,
       ExecutionContext context) {
-    StatementPlan plan = getPlan(view, parameters, context);
+    StatementPlan plan =
+        getPlan(view, parameters, context, services.createAuthorizer(transaction, context));
     Frame frame =
         createFrame(plan, transaction, view, parameters, context, DeferredActions.create(false));
     frame.markSuspendable();
@@ -274,7 +279,8 @@ final class DataStatement implements SqlStatement {
 
   /** Runs a statement of a referential action, and returns whether it is a query with a row. */
   boolean executeNested(Frame parent, @Nullable Object[] parameters) {
-    StatementPlan plan = getPlan(parent.getTransaction(), parameters, parent.getContext());
+    StatementPlan plan =
+        getPlan(parent.getTransaction(), parameters, parent.getContext(), Authorizer.UNRESTRICTED);
     try (PlanResult run =
         createRun(
             plan,
@@ -288,12 +294,17 @@ final class DataStatement implements SqlStatement {
   }
 
   private StatementPlan getPlan(
-      TransactionView view, @Nullable Object[] parameters, ExecutionContext context) {
+      TransactionView view,
+      @Nullable Object[] parameters,
+      ExecutionContext context,
+      Authorizer authorizer) {
     return entry.getPlan(
         text,
         new StatementValues(literals, getLiteralZone(context), parameters),
         view,
         context.getSearchPath(),
+        authorizer,
+        /* isExecuted= */ true,
         services);
   }
 

@@ -23,6 +23,18 @@ public interface ExecutionContext extends FunctionContext {
 
   void sendNotice(String message);
 
+  default void sendWarning(SqlState state, String message) {}
+
+  /** Returns whether the transaction has run a schema change, even one that was rolled back. */
+  default boolean hasChangedSchema() {
+    return false;
+  }
+
+  /** Returns {@code value} as {@code SHOW} would, or fails if the user cannot set it. */
+  default String normalizeSetting(String name, String value) {
+    return value;
+  }
+
   /** Declares that the transaction has effects that a retry must not repeat. */
   void preventRetry();
 

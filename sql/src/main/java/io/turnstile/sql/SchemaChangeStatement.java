@@ -59,6 +59,11 @@ final class SchemaChangeStatement implements SqlStatement {
   }
 
   @Override
+  public boolean checksPrivileges() {
+    return true;
+  }
+
+  @Override
   public boolean locksRows() {
     return false;
   }

@@ -1,6 +1,8 @@
 package io.turnstile.sql;
 
 import io.turnstile.runtime.MemoryBudget;
+import io.turnstile.sql.access.AccessControl;
+import io.turnstile.sql.access.Authorizer;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.ClusterTimeZones;
 import io.turnstile.sql.catalog.CounterAllocator;
@@ -60,6 +62,7 @@ public final class SqlEngine {
             spillLimits,
             replicationSlots,
             new StatisticsService(transactionManager),
+            new AccessControl(transactionManager),
             this::runNested);
     indexBuilds = new IndexBuildService(services, spillLimits.files());
   }
@@ -79,6 +82,14 @@ public final class SqlEngine {
 
   public StatisticsService getStatistics() {
     return services.statistics();
+  }
+
+  public AccessControl getAccessControl() {
+    return services.access();
+  }
+
+  public Authorizer createAuthorizer(Transaction transaction, ExecutionContext context) {
+    return services.createAuthorizer(transaction, context);
   }
 
   public ClusterTimeZones getTimeZones() {

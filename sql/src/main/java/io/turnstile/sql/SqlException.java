@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** An error that is reported to the SQL client. It has no stack trace. */
 public final class SqlException extends RuntimeException {
@@ -59,8 +60,8 @@ public final class SqlException extends RuntimeException {
     return Objects.requireNonNull(super.getMessage());
   }
 
-  public SqlException withDetail(String detail) {
-    return withField(Field.DETAIL, detail);
+  public SqlException withDetail(@Nullable String detail) {
+    return detail == null ? this : withField(Field.DETAIL, detail);
   }
 
   public SqlException withHint(String hint) {

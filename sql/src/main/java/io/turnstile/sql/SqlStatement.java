@@ -14,6 +14,11 @@ public interface SqlStatement {
 
   boolean isSchemaChange();
 
+  /** Returns whether a schema change checks the user's privileges. Any other needs a superuser. */
+  default boolean checksPrivileges() {
+    return false;
+  }
+
   /** Returns whether it has a {@code FOR UPDATE} or a similar clause. */
   boolean locksRows();
 

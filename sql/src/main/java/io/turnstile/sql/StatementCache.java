@@ -1,6 +1,7 @@
 package io.turnstile.sql;
 
 import io.turnstile.runtime.BlockingHook;
+import io.turnstile.sql.access.Authorizer;
 import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.expression.EngineServices;
@@ -96,23 +97,43 @@ final class StatementCache {
       return parameterTypes;
     }
 
-    /** Returns a plan for the schema that {@code view} sees. */
+    /**
+     * Returns a plan for the schema that {@code view} sees.
+     *
+     * @param isExecuted whether to fail unless {@code authorizer} meets the plan's requirements
+     */
     StatementPlan getPlan(
         String text,
         StatementValues values,
         TransactionView view,
         SearchPath path,
+        Authorizer authorizer,
+        boolean isExecuted,
         EngineServices services) {
-      StatementPlan plan = findPlan(values, view, path, services);
+      StatementPlan plan = findPlan(values, view, path, authorizer, services);
       if (plan != null) {
         return plan;
       }
+      plan = planOnce(text, values, view, path, authorizer, services);
+      if (isExecuted) {
+        authorizer.requireAll(plan.requirements());
+      }
+      return plan;
+    }
+
+    private StatementPlan planOnce(
+        String text,
+        StatementValues values,
+        TransactionView view,
+        SearchPath path,
+        Authorizer authorizer,
+        EngineServices services) {
       if (!plans.isEmpty() || !tryLockFirstPlanning()) {
-        return createPlan(text, values, view, path, services);
+        return createPlan(text, values, view, path, authorizer, services);
       }
       try {
-        plan = findPlan(values, view, path, services);
-        return plan != null ? plan : createPlan(text, values, view, path, services);
+        StatementPlan plan = findPlan(values, view, path, authorizer, services);
+        return plan != null ? plan : createPlan(text, values, view, path, authorizer, services);
       } finally {
         firstPlanningLock.unlock();
       }
@@ -133,14 +154,19 @@ final class StatementCache {
       }
     }
 
+    /** A plan that the user may not run is made again, since its names can resolve otherwise. */
     private @Nullable StatementPlan findPlan(
-        StatementValues values, TransactionView view, SearchPath path, EngineServices services) {
+        StatementValues values,
+        TransactionView view,
+        SearchPath path,
+        Authorizer authorizer,
+        EngineServices services) {
       for (StatementPlan plan : plans) {
         if (plan.acceptsLiterals(values.literals(), values.literalZone())
             && plan.pathCondition().acceptsPath(path)
             && plan.isCurrent(view)
             && plan.suitsEstimates(services.statistics(), values)) {
-          return plan;
+          return authorizer.findViolation(plan.requirements()) == null ? plan : null;
         }
       }
       return null;
@@ -151,6 +177,7 @@ final class StatementCache {
         StatementValues values,
         TransactionView view,
         SearchPath path,
+        Authorizer authorizer,
         EngineServices services) {
       StatementPlan plan =
           services
@@ -164,12 +191,15 @@ final class StatementCache {
                           values,
                           view,
                           path,
+                          authorizer,
                           services.statistics(),
                           memoryAccount));
       // The result of EXPLAIN is part of its plan, and changes with the statistics.
       if (!properties.command().equals("EXPLAIN")
           && text.length() <= MAX_KEY_LENGTH
-          && plan.heapBytes() <= MAX_PLAN_BYTES) {
+          && plan.heapBytes() <= MAX_PLAN_BYTES
+          && !plan.isUserSpecific()
+          && authorizer.findViolation(plan.requirements()) == null) {
         addPlan(this, plan);
       }
       return plan;

@@ -1,7 +1,6 @@
 package io.turnstile.sql;
 
 import io.turnstile.sql.catalog.Catalog;
-import io.turnstile.sql.catalog.NameResolver;
 import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.ddl.SchemaChanges;
 import io.turnstile.sql.ddl.SchemaEditor;
@@ -38,7 +37,11 @@ record TableFromQuery(
   String execute(Transaction transaction, ExecutionContext context) {
     var catalog = new Catalog(transaction);
     String schemaName =
-        new NameResolver(catalog, context.getSearchPath()).chooseSchema(create.name()).name();
+        services
+            .createAuthorizer(transaction, context)
+            .createResolver(catalog, context.getSearchPath())
+            .chooseSchema(create.name())
+            .name();
     if (!source.hasData()
         || catalog.findEntry(new ObjectName(schemaName, create.name().name())) != null) {
       createTable(query.describe(transaction, context).columns(), transaction, context);

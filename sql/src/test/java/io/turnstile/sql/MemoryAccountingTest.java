@@ -3,6 +3,7 @@ package io.turnstile.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.runtime.LargeAllocations;
+import io.turnstile.sql.access.Authorizer;
 import io.turnstile.sql.advisory.SessionLocks;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.SearchPath;
@@ -158,12 +159,15 @@ final class MemoryAccountingTest {
               database.getEngine().getSpillLimits(),
               null,
               database.getEngine().getStatistics(),
+              null,
               null);
       return entry.getPlan(
           text,
           new StatementValues(literals, SqlTimeZone.UTC, null),
           transaction,
           SearchPath.STORED,
+          Authorizer.UNRESTRICTED,
+          true,
           services);
     }
   }

@@ -35,6 +35,7 @@ class PostgresDifferentialTest {
 
   private static final int TYPE_CHANGES_PER_SEED = 15;
   private static final int VOLATILE_STATEMENTS_PER_SEED = 60;
+  private static final int PRIVILEGE_STATEMENTS_PER_SEED = 100;
   private static final int SCHEMA_CHANGES_PER_SEED = 8;
   private static PostgresServer postgres;
 
@@ -69,6 +70,8 @@ class PostgresDifferentialTest {
         "modifications",
         "schema",
         "schemas",
+        "privileges",
+        "roles",
         "indexes",
         "statistics",
         "large-modifications",
@@ -504,6 +507,26 @@ class PostgresDifferentialTest {
       assertThat(String.join("\n", differences)).as("seed=%d %s", seed, statement).isEmpty();
     }
     assertThat(successCount).isGreaterThan(VOLATILE_STATEMENTS_PER_SEED * 3 / 4);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void generatedPrivilegeChangesMatchPostgres(long seed) {
+    var generator = new PrivilegeGenerator(seed);
+    generator.generateSchema().forEach(this::compareOutcomes);
+    List<String> history = new ArrayList<>();
+    int successCount = 0;
+    for (int i = 0; i < PRIVILEGE_STATEMENTS_PER_SEED; i++) {
+      List<String> step = generator.generateStep();
+      history.addAll(step);
+      successCount +=
+          step.stream().allMatch(statement -> compareOutcomes(statement).sqlState().isEmpty())
+              ? 1
+              : 0;
+      assertThat(String.join("\n", differences)).as("seed=%d %s", seed, history).isEmpty();
+    }
+    assertThat(successCount)
+        .isBetween(PRIVILEGE_STATEMENTS_PER_SEED / 10, PRIVILEGE_STATEMENTS_PER_SEED * 9 / 10);
   }
 
   /**

@@ -38,6 +38,12 @@ final class PostgresServer implements AutoCloseable {
           SELECT format('DROP SCHEMA %I CASCADE', nspname) FROM pg_namespace
           WHERE nspname !~ '^(pg_.*|public|information_schema)$'
         LOOP EXECUTE command; END LOOP;
+        FOR command IN
+          SELECT format('DROP OWNED BY %1$I CASCADE; DROP ROLE %1$I', rolname) FROM pg_roles
+          WHERE rolname !~ '^(pg_.*|turnstile)$'
+        LOOP EXECUTE command; END LOOP;
+        DELETE FROM pg_default_acl;
+        GRANT USAGE ON SCHEMA public TO PUBLIC;
       END $$""";
 
   private final Path directory;
@@ -65,7 +71,7 @@ final class PostgresServer implements AutoCloseable {
     runProgram(
         "initdb",
         "--pgdata=data",
-        "--username=test",
+        "--username=turnstile",
         "--auth=trust",
         "--locale=C.UTF-8",
         "--encoding=UTF8",
@@ -78,7 +84,9 @@ final class PostgresServer implements AutoCloseable {
     runProgram("pg_ctl", "start", "--pgdata=data", "--log=server.log", "--options=" + options);
     connection =
         DriverManager.getConnection(
-            "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=test&preferQueryMode=simple");
+            "jdbc:postgresql://127.0.0.1:"
+                + port
+                + "/postgres?user=turnstile&preferQueryMode=simple");
     execute("SET TIME ZONE 'UTC'");
   }
 

@@ -68,6 +68,7 @@ final class ReleasedCatalog {
             database.getEngine().getSpillLimits(),
             ReplicationSlots.NONE,
             database.getEngine().getStatistics(),
+            database.getEngine().getAccessControl(),
             (_, _, _, _) -> false);
     var codec = new RowCodec(table);
     transaction.deleteRange(index.getKeyRange());

@@ -229,6 +229,7 @@ class StatementLimitsTest {
             database.getEngine().getSpillLimits(),
             null,
             null,
+            null,
             null);
     byte[] value = new byte[1 << 20];
     Consumer<Frame> writeNineGibibytes =

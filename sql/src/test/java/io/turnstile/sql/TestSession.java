@@ -1,6 +1,7 @@
 package io.turnstile.sql;
 
 import io.turnstile.sql.access.FileRole;
+import io.turnstile.sql.access.Identity;
 import io.turnstile.sql.activity.SingleNode;
 import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.session.ClientConnection;
@@ -15,27 +16,57 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** A real session on the engine of a {@link TestDatabase}, driven as a simple query drives it. */
 final class TestSession implements ClientConnection, AutoCloseable {
   private final SessionRegistry registry = new SessionRegistry(new SingleNode());
+  private final SessionFactory factory;
   private final Session session;
   private final long cancellationKey;
+  private String lastErrorDetail = "";
 
   TestSession(TestDatabase database) {
     this(database, new LeaseMonitor(database.getTransactionManager(), System::nanoTime));
   }
 
   TestSession(TestDatabase database, LeaseMonitor leaseMonitor) {
-    session =
+    this(database, leaseMonitor, _ -> new Identity.FileLogin("turnstile", FileRole.ADMIN));
+  }
+
+  /** Logs in as the stored role {@code roleName}. */
+  TestSession(TestDatabase database, String roleName) {
+    this(
+        database,
+        new LeaseMonitor(database.getTransactionManager(), System::nanoTime),
+        sessions ->
+            new Identity.RoleLogin(
+                roleName, sessions.findStoredRole(roleName, true).orElseThrow().oid()));
+  }
+
+  private TestSession(
+      TestDatabase database,
+      LeaseMonitor leaseMonitor,
+      Function<SessionFactory, Identity.Login> login) {
+    factory =
         new SessionFactory(
-                database.getEngine(),
-                database.getTransactionManager(),
-                registry,
-                Optional.empty(),
-                leaseMonitor)
-            .openSession("turnstile", FileRole.ADMIN, Map.of(), this);
+            database.getEngine(),
+            database.getTransactionManager(),
+            registry,
+            Optional.empty(),
+            leaseMonitor);
+    session = factory.openSession(login.apply(factory), Map.of(), this);
     cancellationKey = registry.addSession(session, 1).orElseThrow();
+  }
+
+  /** Does what a node does periodically. */
+  void enforceRevocations() {
+    factory.enforceRevocations();
+  }
+
+  /** Returns the detail of the last error, or an empty string. */
+  String getLastErrorDetail() {
+    return lastErrorDetail;
   }
 
   SessionRegistry getRegistry() {
@@ -76,6 +107,7 @@ final class TestSession implements ClientConnection, AutoCloseable {
       session.finishCommit();
       return outcomes.getFirst();
     } catch (SqlException e) {
+      lastErrorDetail = e.getFields().getOrDefault(SqlException.Field.DETAIL, "");
       session.failTransaction();
       return Outcome.ofError(e.getState().getCode());
     } finally {

@@ -2,16 +2,19 @@ package io.turnstile.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import io.turnstile.runtime.DescriptorReserve;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.ExecutorEventLoop;
 import io.turnstile.runtime.MalformedDataException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +24,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** Peer RPC over TCP, optionally with mutual TLS. See journal/transport.md. */
@@ -40,6 +45,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final AtomicLong lastCallId = new AtomicLong();
   private final AtomicReference<@Nullable UUID> clusterId = new AtomicReference<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
+  private final Set<Integer> restrictedMethodIds = ConcurrentHashMap.newKeySet();
   private int port;
 
   private NettyNetwork(Optional<PeerTls> tls) {
@@ -86,6 +92,13 @@ public final class NettyNetwork implements Network, AutoCloseable {
    */
   public void setJoinerCheck(BooleanSupplier check) {
     resources.getAdmission().setJoinerCheck(check);
+  }
+
+  /**
+   * Lets the holder of a certificate with {@link PeerTls#RESTRICTED_SUBJECT} call these methods.
+   */
+  public void allowRestrictedCalls(Collection<String> allowedMethodNames) {
+    allowedMethodNames.forEach(name -> restrictedMethodIds.add(name.hashCode()));
   }
 
   /** Returns why a peer has refused this node as a joiner within the last seconds, if one has. */
@@ -199,13 +212,34 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private FrameDecoder.Listener createListener(Channel channel, TrafficClass trafficClass) {
+    IntPredicate isAllowed = isRestricted(channel) ? restrictedMethodIds::contains : _ -> true;
     if (trafficClass == TrafficClass.FILE_TRANSFER) {
-      return FileServer.awaitHandover(fileResources, channel, fileHandlers::get, clusterId::get);
+      return FileServer.awaitHandover(
+          fileResources,
+          channel,
+          id -> isAllowed.test(id) ? fileHandlers.get(id) : null,
+          clusterId::get);
     }
-    var connection = new ServerConnection(channel, handlers::get, clusterId::get);
+    var connection =
+        new ServerConnection(
+            channel, id -> isAllowed.test(id) ? handlers.get(id) : null, clusterId::get);
     return trafficClass == TrafficClass.LOG
         ? new StripeAcceptor(channel, connection, stripesByToken)
         : connection;
+  }
+
+  private static boolean isRestricted(Channel channel) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    try {
+      return tls != null
+          && tls.engine()
+              .getSession()
+              .getPeerPrincipal()
+              .getName()
+              .equals(PeerTls.RESTRICTED_SUBJECT);
+    } catch (SSLPeerUnverifiedException _) {
+      return true;
+    }
   }
 
   private int reserveMethodId(String name) {

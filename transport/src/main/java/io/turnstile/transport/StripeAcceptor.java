@@ -3,8 +3,8 @@ package io.turnstile.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.turnstile.runtime.MalformedDataException;
+import java.security.SecureRandom;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * presents a token, one of those. Confined to the log's event loop, as is {@code stripesByToken}.
  */
 final class StripeAcceptor implements FrameDecoder.Listener {
+  /** A token lets its holder add a socket to a connection, which may have another certificate. */
+  private static final SecureRandom RANDOM = new SecureRandom();
+
   private final Channel channel;
   private final ServerConnection connection;
   private final Map<Long, Stripes> stripesByToken;
@@ -66,7 +69,7 @@ final class StripeAcceptor implements FrameDecoder.Listener {
   }
 
   private void createStripes() {
-    long token = ThreadLocalRandom.current().nextLong();
+    long token = RANDOM.nextLong();
     stripes = new Stripes(channel, connection);
     stripesByToken.put(token, stripes);
     var _ = channel.closeFuture().addListener(_ -> stripesByToken.remove(token));

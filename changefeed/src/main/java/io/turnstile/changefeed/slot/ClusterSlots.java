@@ -389,8 +389,8 @@ public final class ClusterSlots implements ReplicationSlots {
     if (!context.canReplicate()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied: user \"%s\" needs the role replication or admin to use replication slots"
-              .formatted(context.getUserName()));
+          "permission denied: user \"%s\" needs REPLICATION to use replication slots"
+              .formatted(context.getIdentity().currentUser()));
     }
   }
 

@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
     name = "backup",
     description = {
       "Copy all data at one barrier from a serving node, while writes continue.",
-      "Connects to the peer addresses, so --secrets-dir needs node.crt and node.key as well as ca.crt and pgpass."
+      "Connects to the peer addresses, so --secrets-dir needs backup.crt and backup.key as well as ca.crt and pgpass."
     },
     defaultValueProvider = OptionDefaults.class)
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.

@@ -39,7 +39,7 @@ public final class LogCommand {
       name = "archive",
       description = {
         "Follow the log into a directory, for 'turnstile restore --archive'.",
-        "Connects to the peer addresses, so --secrets-dir needs node.crt and node.key as well as ca.crt and pgpass."
+        "Connects to the peer addresses, so --secrets-dir needs backup.crt and backup.key as well as ca.crt and pgpass."
       },
       defaultValueProvider = OptionDefaults.class)
   static final class Archive implements Runnable {

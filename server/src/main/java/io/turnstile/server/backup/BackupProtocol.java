@@ -5,7 +5,10 @@ import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.RetentionSlot;
 import io.turnstile.log.SlotCursor;
+import io.turnstile.replication.LogReader;
 import io.turnstile.sequencer.SlotChange;
+import io.turnstile.server.ClusterVersionQuery;
+import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.storage.Store;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.RpcMethod;
@@ -69,11 +72,41 @@ public final class BackupProtocol {
           LogDescription.class);
   public static final RpcMethod<SlotChanges, CommittedSlots> CHANGE_SLOTS =
       RpcMethod.of("slots.change", TrafficClass.CONTROL, SlotChanges.class, CommittedSlots.class);
+
+  /** Like {@link #CHANGE_SLOTS}, but only acquires or advances the slots of archives. */
+  public static final RpcMethod<SlotChanges, CommittedSlots> CHANGE_ARCHIVE_SLOTS =
+      RpcMethod.of(
+          "slots.changeArchive", TrafficClass.CONTROL, SlotChanges.class, CommittedSlots.class);
+
   public static final RpcMethod<RpcMethod.Empty, NodeSlots> DESCRIBE_SLOTS =
       RpcMethod.of("slots.describe", TrafficClass.CONTROL, RpcMethod.Empty.class, NodeSlots.class);
   public static final RpcMethod<RpcMethod.Empty, CatalogValues> READ_CATALOG =
       RpcMethod.of(
           "backup.readCatalog", TrafficClass.BULK, RpcMethod.Empty.class, CatalogValues.class);
 
+  /** What a host with {@code backup.key} can call. None of them changes data or the membership. */
+  public static final List<String> RESTRICTED_METHOD_NAMES =
+      List.of(
+          APPEND_BARRIER.name(),
+          GET_DIGESTS.name(),
+          REPORT_ARCHIVE.name(),
+          CHANGE_ARCHIVE_SLOTS.name(),
+          DESCRIBE_SLOTS.name(),
+          READ_CATALOG.name(),
+          ClusterVersionQuery.METHOD.name(),
+          LogReader.READ.name(),
+          SnapshotProtocol.OPEN_SNAPSHOT.name(),
+          SnapshotProtocol.RENEW_LEASE.name(),
+          SnapshotProtocol.CLAIM_CHUNKS.name(),
+          SnapshotProtocol.PROBE_LINK.name(),
+          SnapshotProtocol.FETCH_SOURCE_CHUNK.name());
+
   private BackupProtocol() {}
+
+  /** Returns whether {@code change} is of a kind that {@link #CHANGE_ARCHIVE_SLOTS} accepts. */
+  public static boolean isArchiveChange(SlotChange change) {
+    return change instanceof SlotChange.Advance
+        || (change instanceof SlotChange.Acquire acquire
+            && acquire.slot().kind() == RetentionSlot.Kind.ARCHIVE);
+  }
 }

@@ -3,6 +3,7 @@ package io.turnstile.server.backup;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
+import io.turnstile.log.RetentionSlot;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.sequencer.SlotChange;
@@ -75,7 +76,28 @@ public final class BackupSource {
         _ -> CompletableFuture.completedFuture(describeSlots(core, archives)));
     network.register(
         BackupProtocol.CHANGE_SLOTS, eventLoop, request -> changeSlots(core, eventLoop, request));
+    network.register(
+        BackupProtocol.CHANGE_ARCHIVE_SLOTS,
+        eventLoop,
+        request -> {
+          request.changes().forEach(change -> requireArchiveChange(core, change));
+          return changeSlots(core, eventLoop, request);
+        });
     return archives;
+  }
+
+  private static void requireArchiveChange(NodeCore core, SlotChange change) {
+    String name =
+        change instanceof SlotChange.Acquire acquire
+            ? acquire.slot().name()
+            : change instanceof SlotChange.Advance advance ? advance.name() : "";
+    if (!BackupProtocol.isArchiveChange(change)
+        || core.getMembershipView().getMembership().orElseThrow().slots().stream()
+            .anyMatch(
+                slot -> slot.name().equals(name) && slot.kind() != RetentionSlot.Kind.ARCHIVE)) {
+      throw new IllegalArgumentException(
+          "change=" + change + " does not acquire or advance the slot of an archive");
+    }
   }
 
   private static CompletableFuture<BackupProtocol.CommittedSlots> changeSlots(

@@ -57,7 +57,7 @@ final class BasicAuthenticator {
     return CompletableFuture.supplyAsync(
         () -> {
           if (!verifier.matches(nameAndPassword[1])) {
-            security.recordFailedLogin(name, clientAddress);
+            security.recordFailedLogin(user.map(PgUser::name), clientAddress);
             return Optional.empty();
           }
           acceptedLogins.put(name, new AcceptedLogin(verifier, credentials));

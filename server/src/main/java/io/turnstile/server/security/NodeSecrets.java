@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -84,16 +85,13 @@ public final class NodeSecrets implements PgSecurity {
     return users;
   }
 
-  /** Logs only a known name: an unknown one can be a mistyped password, or forge a log line. */
   @Override
-  public void recordFailedLogin(String userName, SocketAddress clientAddress) {
+  public void recordFailedLogin(Optional<String> userName, SocketAddress clientAddress) {
     long count = failedLoginCount.incrementAndGet();
     if (count - failedLoginCountAtPoll <= MAX_LOGGED_LOGINS_PER_POLL) {
       logger.warn(
           "Login failed for {} from client={}; failedLoginCount={}",
-          users.stream().anyMatch(user -> user.name().equals(userName))
-              ? "user=" + userName
-              : "an unknown user",
+          userName.map(name -> "user=" + name.replaceAll("\\p{C}", "?")).orElse("an unknown user"),
           clientAddress,
           count);
     }

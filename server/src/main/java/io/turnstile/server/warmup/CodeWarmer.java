@@ -57,7 +57,7 @@ public final class CodeWarmer {
     }
 
     @Override
-    public void recordFailedLogin(String userName, SocketAddress clientAddress) {
+    public void recordFailedLogin(Optional<String> userName, SocketAddress clientAddress) {
       nodeSecurity.recordFailedLogin(userName, clientAddress);
     }
   }

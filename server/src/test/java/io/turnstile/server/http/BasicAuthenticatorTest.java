@@ -36,8 +36,8 @@ class BasicAuthenticatorTest {
             }
 
             @Override
-            public void recordFailedLogin(String userName, SocketAddress clientAddress) {
-              failedUserNames.add(userName);
+            public void recordFailedLogin(Optional<String> userName, SocketAddress clientAddress) {
+              failedUserNames.add(userName.orElse(""));
             }
           });
 

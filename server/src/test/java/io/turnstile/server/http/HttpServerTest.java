@@ -74,7 +74,7 @@ final class HttpServerTest {
           }
 
           @Override
-          public void recordFailedLogin(String userName, SocketAddress clientAddress) {
+          public void recordFailedLogin(Optional<String> userName, SocketAddress clientAddress) {
             loginRelease.join();
           }
         };

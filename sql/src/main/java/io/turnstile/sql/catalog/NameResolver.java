@@ -8,16 +8,28 @@ import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.type.SqlType;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /** Finds the objects that names stand for under one {@link SearchPath}. Used by one thread. */
 public final class NameResolver {
   private final Catalog catalog;
   private final SearchPath path;
+  private final Predicate<String> canUseSchema;
+  private final Set<String> usedSchemaNames = new TreeSet<>();
   private boolean needsPublic;
   private boolean needsExactPath;
+  private boolean hasSkippedObject;
 
-  public NameResolver(Catalog catalog, SearchPath path) {
+  /** Creates the resolver of stored text, which needs no privileges. */
+  public NameResolver(Catalog catalog) {
+    this(catalog, SearchPath.STORED, _ -> true);
+  }
+
+  /** The path omits the schemas that fail {@code canUseSchema}, and naming one is an error. */
+  public NameResolver(Catalog catalog, SearchPath path, Predicate<String> canUseSchema) {
+    this.canUseSchema = canUseSchema;
     this.catalog = catalog;
     this.path = path;
   }
@@ -25,6 +37,16 @@ public final class NameResolver {
   /** Returns the paths under which all calls so far have the same results. */
   public SearchPath.Condition getPathCondition() {
     return new SearchPath.Condition(needsPublic, needsExactPath ? path : null);
+  }
+
+  /** Returns the schemas of the objects that were found. */
+  public Set<String> getUsedSchemaNames() {
+    return usedSchemaNames;
+  }
+
+  /** Returns whether a user with other privileges would have found another object. */
+  public boolean hasSkippedObject() {
+    return hasSkippedObject;
   }
 
   /** Returns the table, index, sequence or view {@code name}. */
@@ -82,9 +104,9 @@ public final class NameResolver {
         : new SqlException(state, typeName + " \"" + name + "\" does not exist");
   }
 
-  /** Returns the schemas of the path that exist. */
+  /** Returns the schemas of the path that exist and can be used. */
   public List<String> listSchemaNames() {
-    return path.schemaNames().stream().filter(this::schemaExists).toList();
+    return path.schemaNames().stream().filter(this::schemaExists).filter(canUseSchema).toList();
   }
 
   /** Returns the schema of a new object. The transaction conflicts with a change to that schema. */
@@ -94,6 +116,7 @@ public final class NameResolver {
             ? name.schemaName()
             : path.schemaNames().stream()
                 .filter(this::schemaExists)
+                .filter(canUseSchema)
                 .findFirst()
                 .orElseThrow(
                     () ->
@@ -130,6 +153,10 @@ public final class NameResolver {
   private Optional<CatalogEntry> findEntry(
       QualifiedName name, Predicate<CatalogEntry> isCandidate) {
     if (name.schemaName() != null) {
+      if (!tryUseSchema(name.schemaName())) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for schema " + name.schemaName());
+      }
       return Optional.ofNullable(catalog.findEntry(name.toStoredName())).filter(isCandidate);
     }
     // The default path begins with $user, and a plan must not depend on an absent key there.
@@ -137,15 +164,26 @@ public final class NameResolver {
         path.containsPublic() ? catalog.findUnambiguousEntry(name.name()) : null;
     if (onlyEntry != null) {
       needsPublic = true;
-      return Optional.of(onlyEntry).filter(isCandidate);
+      return Optional.of(onlyEntry)
+          .filter(isCandidate)
+          .filter(_ -> tryUseSchema(ObjectName.PUBLIC_SCHEMA));
     }
     needsExactPath = true;
     for (String schemaName : path.schemaNames()) {
       CatalogEntry entry = catalog.findEntry(new ObjectName(schemaName, name.name()));
-      if (entry != null && isCandidate.test(entry)) {
+      if (entry != null && isCandidate.test(entry) && tryUseSchema(schemaName)) {
         return Optional.of(entry);
       }
     }
     return Optional.empty();
+  }
+
+  private boolean tryUseSchema(String schemaName) {
+    if (usedSchemaNames.contains(schemaName) || canUseSchema.test(schemaName)) {
+      usedSchemaNames.add(schemaName);
+      return true;
+    }
+    hasSkippedObject = true;
+    return false;
   }
 }

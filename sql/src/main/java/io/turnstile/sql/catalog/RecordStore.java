@@ -8,6 +8,7 @@ import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.KeyReader;
+import io.turnstile.transaction.SharedKey;
 import io.turnstile.transaction.Transaction;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import java.util.Optional;
  */
 public final class RecordStore<T> {
   /** The relation of schemas, roles and privileges. */
-  public static final long RELATION_ID = 9;
+  public static final long RELATION_ID = SharedKey.RELATION_ID;
 
   private static final int FORMAT_VERSION = 1;
 
@@ -34,14 +35,17 @@ public final class RecordStore<T> {
     codec = Codec.derive(type);
   }
 
-  public byte[] encodeKey(String name) {
+  public byte[] encodeKey(String name, long... ids) {
     BinaryWriter key = startKey();
     KeyLayout.writeBytes(key, name.getBytes(StandardCharsets.UTF_8));
-    return key.toByteArray();
+    return finishKey(key, ids);
   }
 
-  public byte[] encodeKey(long... ids) {
-    BinaryWriter key = startKey();
+  public byte[] encodeKey(long id) {
+    return finishKey(startKey(), id);
+  }
+
+  private static byte[] finishKey(BinaryWriter key, long... ids) {
     for (long id : ids) {
       KeyLayout.writeInteger(key, id);
     }

@@ -2,6 +2,9 @@ package io.turnstile.sql.ddl;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.access.AccessControl;
+import io.turnstile.sql.access.Acl;
+import io.turnstile.sql.access.Securable;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.ColumnDefinition.Kind;
@@ -169,8 +172,12 @@ final class ColumnChanges {
                         : editor.chooseName(table, List.of(column.name()), "seq"));
     SequenceChanges.requireSameSchema(name, table);
     editor.checkNameIsFree(name, false);
-    new SequenceChanges(editor)
-        .createSequence(name, options, column.getType(), Optional.of(table.fullName()));
+    editor.authorizeCreation(name);
+    var owners = new OwnerChanges(editor);
+    owners.addObject(
+        new SequenceChanges(editor)
+            .createSequence(name, options, column.getType(), Optional.of(table.fullName())),
+        owners.getOwner(table));
     return column
         .withOwnedSequence(name)
         .withExpression(Optional.of(StoredText.formatNextValue(name)));
@@ -269,6 +276,11 @@ final class ColumnChanges {
       return;
     }
     new ViewChanges(editor).dropReadersOfColumn(table, columnIndex, drop.isCascade());
+    Acl acl = Acl.read(editor.getTransaction(), Securable.of(table));
+    if (acl.grants().stream().anyMatch(grant -> grant.columnIndex() == columnIndex)) {
+      acl.removeGrants(grant -> grant.columnIndex() == columnIndex).write(editor.getTransaction());
+      AccessControl.recordRevocation(editor.getTransaction());
+    }
     var constraints = new ConstraintChanges(editor);
     constraints.dropForeignKeys(
         table.fullName(), foreignKey -> foreignKey.columnIndexes().contains(columnIndex));

@@ -2,6 +2,9 @@ package io.turnstile.sql.ddl;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.access.Privilege;
+import io.turnstile.sql.access.Requirement;
+import io.turnstile.sql.access.Securable;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
@@ -204,6 +207,11 @@ final class ConstraintChanges {
           "a foreign key on a generated column cannot have an action that changes it");
     }
     List<Integer> referencedIndexes = resolveReferencedColumns(referencedTable, add);
+    editor
+        .getChecker()
+        .require(
+            Requirement.ofColumns(
+                Securable.of(referencedTable), Privilege.REFERENCES, referencedIndexes));
     String name = resolveName(table, add.name(), add.columnNames(), "fkey");
 
     var foreignKey =

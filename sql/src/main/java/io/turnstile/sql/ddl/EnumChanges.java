@@ -48,7 +48,9 @@ final class EnumChanges {
     for (String name : create.labels()) {
       labels.add(new Label(name, labels.size() * RANK_STEP));
     }
-    putEnum(new EnumDefinition(typeName, editor.allocateId(), labels, List.of()));
+    var definition = new EnumDefinition(typeName, editor.allocateId(), labels, List.of());
+    putEnum(definition);
+    new OwnerChanges(editor).addObject(definition);
   }
 
   void requireFreeTypeName(ObjectName name) {
@@ -219,6 +221,6 @@ final class EnumChanges {
         }
       }
     }
-    catalog.deleteEntry(name);
+    editor.deleteObject(name);
   }
 }

@@ -59,6 +59,7 @@ final class IndexChanges {
     if (name.equals(table.name())) {
       throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
     }
+    editor.authorizeCreation(table.fullName());
     reserveName(table, name);
     return new IndexDefinition(
         editor.allocateId(),

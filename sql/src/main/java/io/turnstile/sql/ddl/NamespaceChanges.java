@@ -2,6 +2,7 @@ package io.turnstile.sql.ddl;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.access.AccessControl;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.Schema;
@@ -20,7 +21,7 @@ import java.util.stream.Stream;
 /** Creates, renames and drops schemas. */
 final class NamespaceChanges {
   /** Dropping or moving an object of an earlier type can drop or move those of a later one. */
-  private static final List<ObjectType> MEMBER_TYPES =
+  static final List<ObjectType> MEMBER_TYPES =
       List.of(ObjectType.VIEW, ObjectType.TABLE, ObjectType.SEQUENCE, ObjectType.TYPE);
 
   private final SchemaEditor editor;
@@ -35,18 +36,11 @@ final class NamespaceChanges {
 
   void executeStatement(SchemaStatement.NamespaceStatement statement) {
     switch (statement) {
-      case SchemaStatement.CreateSchema create -> {
-        if (checkNameIsFree(create.name(), create.isIfNotExists())) {
-          Schemas.putSchema(
-              transaction, new Schema(create.name(), editor.allocateId(), Optional.empty()));
-        }
-      }
+      case SchemaStatement.CreateSchema create -> createSchema(create);
       case SchemaStatement.RenameSchema rename ->
           renameSchema(getSchema(rename.name()), rename.newName());
-      case SchemaStatement.ChangeSchemaOwner change -> {
-        getSchema(change.name());
-        editor.sendNotice("objects have no owners, so OWNER TO has no effect");
-      }
+      case SchemaStatement.ChangeSchemaOwner change ->
+          new OwnerChanges(editor).changeSchemaOwner(getSchema(change.name()), change.owner());
       case SchemaStatement.CommentOnSchema comment ->
           Schemas.putSchema(
               transaction,
@@ -55,6 +49,18 @@ final class NamespaceChanges {
                   getSchema(comment.name()).id(),
                   Optional.ofNullable(comment.text())));
       case SchemaStatement.DropSchemas drop -> dropSchemas(drop);
+    }
+  }
+
+  private void createSchema(SchemaStatement.CreateSchema create) {
+    String name =
+        create.name() != null
+            ? create.name()
+            : new RoleChanges(editor).resolveName(Objects.requireNonNull(create.owner()));
+    if (checkNameIsFree(name, create.isIfNotExists())) {
+      var schema = new Schema(name, editor.allocateId(), Optional.empty());
+      Schemas.putSchema(transaction, schema);
+      new OwnerChanges(editor).addSchema(schema, create.owner());
     }
   }
 
@@ -81,6 +87,8 @@ final class NamespaceChanges {
 
   private void renameSchema(Schema schema, String newName) {
     checkNameIsFree(newName, false);
+    // Plans name the schemas that they need privileges on.
+    AccessControl.recordRevocation(transaction);
     Schemas.deleteSchema(transaction, schema.name());
     Schemas.putSchema(transaction, new Schema(newName, schema.id(), schema.comment()));
     for (ObjectType type : MEMBER_TYPES) {
@@ -114,7 +122,10 @@ final class NamespaceChanges {
       }
       SchemaChanges.dropEntries(editor, type, entries, true);
     }
-    names.forEach(name -> Schemas.deleteSchema(transaction, name));
+    for (String name : names) {
+      new OwnerChanges(editor).deleteSchema(getSchema(name));
+      Schemas.deleteSchema(transaction, name);
+    }
   }
 
   private List<CatalogEntry> listMembers(List<String> schemaNames, ObjectType type) {

@@ -81,7 +81,7 @@ public final class OnlineSchemaChange {
   /** Returns nothing if the statement needs no rows, and is therefore complete. */
   private static Optional<Declaration> declareChange(
       SchemaEditor editor, SchemaStatement statement) {
-    editor.getCatalog().completeIndex();
+    SchemaChanges.prepareStatement(statement, editor);
     if (!(statement instanceof CreateIndex create)) {
       return declareAction(editor, (AlterTable) statement);
     }

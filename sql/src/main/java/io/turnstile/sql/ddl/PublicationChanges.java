@@ -47,7 +47,7 @@ final class PublicationChanges {
       }
       case SchemaStatement.ChangePublicationOwner change -> {
         Publications.getPublication(transaction, change.name());
-        editor.sendNotice("objects have no owners, so OWNER TO has no effect");
+        editor.sendNotice("publications have no owners, so OWNER TO has no effect");
       }
       case SchemaStatement.DropPublications drop ->
           drop.names().stream()

@@ -2,6 +2,7 @@ package io.turnstile.sql.ddl;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.access.AccessControl;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.Comment;
@@ -58,6 +59,8 @@ final class Renaming {
     if (!editor
         .resolveNewName(new QualifiedName(set.schemaName(), entry.name()))
         .equals(entry.fullName())) {
+      // Its schema can be replaced by another of that name before the object returns.
+      AccessControl.recordRevocation(editor.getTransaction());
       moveEntry(entry, set.schemaName());
     }
   }
@@ -75,6 +78,7 @@ final class Renaming {
 
   private void renameEntry(CatalogEntry entry, String newName) {
     ObjectName newFullName = entry.fullName().withName(newName);
+    editor.authorizeCreation(newFullName);
     requireFreeName(entry, newFullName);
     new ViewChanges(editor).requireNoReaders(entry.fullName());
     replaceName(entry, newFullName);

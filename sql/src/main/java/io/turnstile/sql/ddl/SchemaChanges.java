@@ -4,6 +4,7 @@ import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.EnumDefinition;
 import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableDefinition;
+import io.turnstile.sql.parser.AccessStatement;
 import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.SchemaStatement.AddEnumLabel;
 import io.turnstile.sql.parser.SchemaStatement.AlterSequence;
@@ -29,7 +30,7 @@ public final class SchemaChanges {
 
   /** Returns the command tag. */
   public static String execute(SchemaStatement statement, SchemaEditor editor) {
-    editor.getCatalog().completeIndex();
+    prepareStatement(statement, editor);
     switch (statement) {
       case CreateTable create -> new TableChanges(editor).createTable(create);
       case AlterTable alter -> new TableChanges(editor).alterTable(alter);
@@ -47,7 +48,8 @@ public final class SchemaChanges {
       case AddEnumLabel add -> new EnumChanges(editor).addLabel(add);
       case RenameEnumLabel rename -> new EnumChanges(editor).renameLabel(rename);
       case Rename rename -> new Renaming(editor).renameObject(rename);
-      case ChangeOwner change -> ignoreOwner(change, editor);
+      case ChangeOwner change -> new OwnerChanges(editor).changeOwner(change);
+      case SchemaStatement.ChangeAccess(AccessStatement change) -> changeAccess(change, editor);
       case CommentOnObject comment -> new CommentChanges(editor).commentOnObject(comment);
       case CommentOnPart comment -> new CommentChanges(editor).commentOnPart(comment);
       case Drop drop -> dropObjects(drop, editor);
@@ -63,6 +65,12 @@ public final class SchemaChanges {
     new TableChanges(editor).truncateTable(table, new Truncate(List.of(), false, false));
   }
 
+  /** Precedes each schema change. */
+  static void prepareStatement(SchemaStatement statement, SchemaEditor editor) {
+    new SchemaAuthorization(editor).authorizeStatement(statement);
+    editor.getCatalog().completeIndex();
+  }
+
   static String getCommandTag(SchemaStatement statement) {
     return switch (statement) {
       case CreateTable _ -> "CREATE TABLE";
@@ -74,6 +82,7 @@ public final class SchemaChanges {
       case CreateView _ -> "CREATE VIEW";
       case SchemaStatement.CreateSchema _ -> "CREATE SCHEMA";
       case SchemaStatement.RenameSchema _, SchemaStatement.ChangeSchemaOwner _ -> "ALTER SCHEMA";
+      case SchemaStatement.ChangeAccess(AccessStatement change) -> change.getCommandTag();
       case SchemaStatement.DropSchemas _ -> "DROP SCHEMA";
       case SchemaStatement.SetSchema set -> "ALTER " + set.objectType();
       case CreateEnum _ -> "CREATE TYPE";
@@ -95,9 +104,16 @@ public final class SchemaChanges {
     };
   }
 
-  private static void ignoreOwner(ChangeOwner change, SchemaEditor editor) {
-    if (editor.findAlteredObject(change.objectType(), change.name(), change.isIfExists()) != null) {
-      editor.sendNotice("objects have no owners, so OWNER TO has no effect");
+  private static void changeAccess(AccessStatement statement, SchemaEditor editor) {
+    switch (statement) {
+      case AccessStatement.RoleStatement change -> new RoleChanges(editor).executeStatement(change);
+      case AccessStatement.ChangePrivileges change ->
+          new PrivilegeChanges(editor).changePrivileges(change);
+      case AccessStatement.ChangeDefaultPrivileges change ->
+          new PrivilegeChanges(editor).changeDefaultPrivileges(change);
+      case AccessStatement.ReassignOwned reassign ->
+          new OwnerChanges(editor).reassignOwned(reassign);
+      case AccessStatement.DropOwned drop -> new OwnerChanges(editor).dropOwned(drop);
     }
   }
 

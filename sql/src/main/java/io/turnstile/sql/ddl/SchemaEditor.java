@@ -3,6 +3,11 @@ package io.turnstile.sql.ddl;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.access.Acl;
+import io.turnstile.sql.access.Privilege;
+import io.turnstile.sql.access.PrivilegeChecker;
+import io.turnstile.sql.access.Requirement;
+import io.turnstile.sql.access.Securable;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.CounterAllocator;
@@ -10,6 +15,9 @@ import io.turnstile.sql.catalog.EnumDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.NameResolver;
 import io.turnstile.sql.catalog.ObjectName;
+import io.turnstile.sql.catalog.Schema;
+import io.turnstile.sql.catalog.SchemaObject;
+import io.turnstile.sql.catalog.Schemas;
 import io.turnstile.sql.catalog.SequenceDefinition;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
@@ -35,6 +43,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -53,6 +62,7 @@ public final class SchemaEditor {
   private final ExecutionContext context;
   private final EngineServices services;
   private final Catalog catalog;
+  private @Nullable PrivilegeChecker checker;
 
   public SchemaEditor(Transaction transaction, ExecutionContext context, EngineServices services) {
     this.transaction = transaction;
@@ -67,7 +77,52 @@ public final class SchemaEditor {
 
   /** Returns the resolver of the names in this session's statement. */
   NameResolver getNames() {
-    return new NameResolver(catalog, context.getSearchPath());
+    return getChecker().createResolver(catalog, context.getSearchPath());
+  }
+
+  PrivilegeChecker getChecker() {
+    if (checker == null) {
+      checker = services.access().createStrictChecker(transaction, context.getIdentity());
+    }
+    return checker;
+  }
+
+  ExecutionContext getContext() {
+    return context;
+  }
+
+  Schema getSchema(ObjectName name) {
+    return Schemas.getSchema(transaction, name.schemaName());
+  }
+
+  /** An index has the owner of its table. */
+  Securable getSecurable(CatalogEntry entry) {
+    return Securable.of(
+        entry instanceof CatalogEntry.IndexName index
+            ? catalog.getTable(index.tableName())
+            : (SchemaObject) entry);
+  }
+
+  /** Requires the privilege to create an object in the schema of {@code name}. */
+  void authorizeCreation(ObjectName name) {
+    if (!getChecker().getPrincipal().isSuperuser()) {
+      getChecker().require(Requirement.of(Securable.of(getSchema(name)), Privilege.CREATE));
+    }
+  }
+
+  /** Deletes the entry of a table, view, sequence or enum, and its privileges. */
+  void deleteObject(ObjectName name) {
+    if (catalog.findEntry(name) instanceof SchemaObject object) {
+      Acl.delete(transaction, object.id());
+    }
+    catalog.deleteEntry(name);
+  }
+
+  /**
+   * Returns what {@code name} stands for in a statement on {@code type}. It can have another type.
+   */
+  Optional<CatalogEntry> findEntry(ObjectType type, QualifiedName name) {
+    return type == ObjectType.TYPE ? getNames().findType(name) : getNames().findRelation(name);
   }
 
   /**
@@ -79,7 +134,9 @@ public final class SchemaEditor {
 
   /** Returns the name of a new object. */
   ObjectName resolveNewName(QualifiedName name) {
-    return new ObjectName(getNames().chooseSchema(name).name(), name.name());
+    var newName = new ObjectName(getNames().chooseSchema(name).name(), name.name());
+    authorizeCreation(newName);
+    return newName;
   }
 
   Transaction getTransaction() {
@@ -100,7 +157,7 @@ public final class SchemaEditor {
   }
 
   void fenceSequence(SequenceDefinition sequence, SequenceDefinition changed) {
-    new SequenceAccess(transaction, services.counters(), context).fenceChange(sequence, changed);
+    new SequenceAccess(transaction, services, context).fenceChange(sequence, changed);
   }
 
   TimeZoneDatabase readTimeZones() {
@@ -153,17 +210,16 @@ public final class SchemaEditor {
    * skips it.
    */
   @Nullable CatalogEntry findObject(ObjectType type, QualifiedName name, boolean isIfExists) {
-    NameResolver names = getNames();
-    CatalogEntry entry =
-        (type == ObjectType.TYPE ? names.findType(name) : names.findRelation(name)).orElse(null);
+    CatalogEntry entry = findEntry(type, name).orElse(null);
     if (entry == null) {
       SqlException error =
-          names.createUndefined(
-              name,
-              type == ObjectType.INDEX || type == ObjectType.TYPE
-                  ? SqlState.UNDEFINED_OBJECT
-                  : SqlState.UNDEFINED_TABLE,
-              type.getKeyword());
+          getNames()
+              .createUndefined(
+                  name,
+                  type == ObjectType.INDEX || type == ObjectType.TYPE
+                      ? SqlState.UNDEFINED_OBJECT
+                      : SqlState.UNDEFINED_TABLE,
+                  type.getKeyword());
       failUnless(isIfExists, error.getState(), error.getMessage());
     } else if (getObjectType(entry) != type) {
       throw new SqlException(

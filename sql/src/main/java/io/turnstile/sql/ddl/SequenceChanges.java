@@ -2,6 +2,7 @@ package io.turnstile.sql.ddl;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.access.Securable;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.ObjectName;
@@ -37,12 +38,13 @@ final class SequenceChanges {
   void createStandaloneSequence(CreateSequence create) {
     ObjectName name = editor.resolveNewName(create.name());
     if (editor.checkNameIsFree(name, create.isIfNotExists())) {
-      createSequence(name, create.options(), SqlType.INT8, Optional.empty());
+      new OwnerChanges(editor)
+          .addObject(createSequence(name, create.options(), SqlType.INT8, Optional.empty()));
       changeOwner(name, create.options());
     }
   }
 
-  void createSequence(
+  SequenceDefinition createSequence(
       ObjectName name,
       SequenceOptions options,
       SqlType defaultType,
@@ -52,7 +54,9 @@ final class SequenceChanges {
     var origin =
         new Origin(
             id, getOption(options, SequenceOption.RESTART, null, parameters.startValue()), false);
-    putSequence(new SequenceDefinition(name, id, origin, parameters, ownerTableName, List.of()));
+    var sequence = new SequenceDefinition(name, id, origin, parameters, ownerTableName, List.of());
+    putSequence(sequence);
+    return sequence;
   }
 
   void alterSequence(AlterSequence alter) {
@@ -80,6 +84,7 @@ final class SequenceChanges {
 
   void restartSequence(ObjectName name) {
     SequenceDefinition sequence = catalog.getSequence(name);
+    editor.getChecker().requireOwner(Securable.of(sequence));
     replaceCounter(
         sequence,
         new Origin(editor.allocateId(), sequence.parameters().startValue(), false),
@@ -219,6 +224,12 @@ final class SequenceChanges {
         owner.isEmpty() ? null : editor.getNames().getTable(owner.getFirst().tableName());
     catalog.putEntry(sequence.withOwner(Optional.ofNullable(table).map(TableDefinition::fullName)));
     if (table != null) {
+      var owners = new OwnerChanges(editor);
+      if (!owners.getOwner(sequence).equals(owners.getOwner(table))) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "sequence must have same owner as table it is linked to");
+      }
       requireSameSchema(name, table);
       int columnIndex = table.getColumnIndex(owner.getFirst().name());
       ColumnDefinition column = table.columns().get(columnIndex);
@@ -287,6 +298,6 @@ final class SequenceChanges {
     }
     new Dependents(editor).dropDependents(name, "sequence " + name, isCascade);
     replaceInOwner(sequence, Optional.empty());
-    catalog.deleteEntry(name);
+    editor.deleteObject(name);
   }
 }

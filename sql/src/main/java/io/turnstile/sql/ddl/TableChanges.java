@@ -2,6 +2,9 @@ package io.turnstile.sql.ddl;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.access.Privilege;
+import io.turnstile.sql.access.Requirement;
+import io.turnstile.sql.access.Securable;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.ColumnDefinition;
@@ -63,6 +66,7 @@ final class TableChanges {
     TableDefinition emptyTable =
         TableDefinition.createEmpty(name, editor.allocateId())
             .withReplication(new PublicationChanges(editor).createInitialReplication());
+    new OwnerChanges(editor).addObject(emptyTable);
     List<TableAction> actions = new ArrayList<>();
     List<ColumnDefinition> definitions = new ArrayList<>();
     for (TableAction element : create.elements()) {
@@ -107,7 +111,8 @@ final class TableChanges {
     actions.forEach(action -> applyAction(name, action));
   }
 
-  private static List<ColumnDefinition> copyColumns(TableDefinition source) {
+  private List<ColumnDefinition> copyColumns(TableDefinition source) {
+    editor.getChecker().require(Requirement.of(Securable.of(source), Privilege.SELECT));
     return source.columns().stream()
         .filter(ColumnDefinition::isVisible)
         .map(
@@ -244,6 +249,7 @@ final class TableChanges {
                 .toList());
     for (int i = 0; i < names.size(); i++) {
       TableDefinition table = catalog.getTable(names.get(i));
+      editor.getChecker().require(Requirement.of(Securable.of(table), Privilege.TRUNCATE));
       editor.requireNoPendingChecksOfWrites(table.fullName());
       for (ObjectName referencingName : table.referencingTableNames()) {
         if (!names.contains(referencingName)) {
@@ -293,7 +299,7 @@ final class TableChanges {
         }
       }
       table.columns().forEach(column -> column.ownedSequenceNames().forEach(sequenceNames::add));
-      catalog.deleteEntry(name);
+      editor.deleteObject(name);
     }
     sequenceNames.forEach(name -> new SequenceChanges(editor).dropSequence(name, isCascade));
   }

@@ -3,6 +3,7 @@ package io.turnstile.sql.ddl;
 import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.access.Securable;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.ColumnType;
@@ -49,6 +50,7 @@ final class ViewChanges {
     CatalogEntry entry = create.isReplacing() ? catalog.findEntry(name) : null;
     if (entry != null) {
       old = Catalog.requireType(entry, ViewDefinition.class, "view");
+      editor.getChecker().requireOwner(Securable.of(old));
       requireSameLeadingColumns(old.columns(), columns);
       if (query.dependencies().stream()
           .anyMatch(dependency -> readsView(dependency.name(), name, new HashSet<>()))) {
@@ -68,6 +70,7 @@ final class ViewChanges {
 
     if (old == null) {
       catalog.putEntry(view);
+      new OwnerChanges(editor).addObject(view);
     } else {
       preserveReaders(view.fullName(), () -> catalog.putEntry(view));
     }
@@ -148,7 +151,7 @@ final class ViewChanges {
   }
 
   void dropViews(List<ObjectName> names, boolean isCascade) {
-    names.forEach(catalog::deleteEntry);
+    names.forEach(editor::deleteObject);
     names.forEach(name -> dropReaders(name, "view " + name, isCascade));
   }
 

@@ -2,6 +2,9 @@ package io.turnstile.sql.executor;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.access.Privilege;
+import io.turnstile.sql.access.Requirement;
+import io.turnstile.sql.access.Securable;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableDefinition;
@@ -55,7 +58,10 @@ public final class ConstraintErrors {
     return new SqlException(
             SqlState.UNIQUE_VIOLATION,
             "duplicate key value violates unique constraint \"" + index.name() + "\"")
-        .withDetail(formatKey(frame, table, index.columnIndexes(), row) + " already exists.")
+        .withDetail(
+            canRead(frame, table, index.columnIndexes())
+                ? formatKey(frame, table, index.columnIndexes(), row) + " already exists."
+                : null)
         .withTable(table.fullName().schemaName(), table.name())
         .withConstraint(index.name());
   }
@@ -97,15 +103,34 @@ public final class ConstraintErrors {
         .withConstraint(foreignKey.name());
   }
 
-  private static String formatFailingRow(
+  /** As in PostgreSQL, an error shows only the values that the user can read. */
+  private static boolean canRead(Frame frame, TableDefinition table, List<Integer> columnIndexes) {
+    return frame
+        .createAuthorizer()
+        .isAllowed(Requirement.ofColumns(Securable.of(table), Privilege.SELECT, columnIndexes));
+  }
+
+  private static @Nullable String formatFailingRow(
       Frame frame, TableDefinition table, @Nullable Object[] row) {
-    return "Failing row contains ("
-        + formatValues(frame, table, table.getVisibleColumnIndexes(), row)
-        + ").";
+    List<Integer> columnIndexes = table.getVisibleColumnIndexes();
+    if (canRead(frame, table, columnIndexes)) {
+      return "Failing row contains (" + formatValues(frame, table, columnIndexes, row) + ").";
+    }
+    List<Integer> readableIndexes =
+        columnIndexes.stream().filter(index -> canRead(frame, table, List.of(index))).toList();
+    return readableIndexes.isEmpty()
+        ? null
+        : "Failing row contains (%s) = (%s)."
+            .formatted(
+                String.join(", ", table.getColumnNames(readableIndexes)),
+                formatValues(frame, table, readableIndexes, row));
   }
 
   private static String formatKey(
       Frame frame, TableDefinition table, List<Integer> columnIndexes, @Nullable Object[] row) {
+    if (!canRead(frame, table, columnIndexes)) {
+      return "Key";
+    }
     return "Key (%s)=(%s)"
         .formatted(
             String.join(", ", table.getColumnNames(columnIndexes)),

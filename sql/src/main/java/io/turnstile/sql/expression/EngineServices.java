@@ -1,11 +1,15 @@
 package io.turnstile.sql.expression;
 
+import io.turnstile.sql.ExecutionContext;
+import io.turnstile.sql.access.AccessControl;
+import io.turnstile.sql.access.Authorizer;
 import io.turnstile.sql.catalog.ClusterTimeZones;
 import io.turnstile.sql.catalog.CounterAllocator;
 import io.turnstile.sql.replication.ReplicationSlots;
 import io.turnstile.sql.sort.SpillLimits;
 import io.turnstile.sql.statistics.StatisticsService;
 import io.turnstile.sql.type.SqlType;
+import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionManager;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +22,7 @@ public record EngineServices(
     SpillLimits spillLimits,
     ReplicationSlots replicationSlots,
     StatisticsService statistics,
+    AccessControl access,
     NestedStatementRunner nestedStatements) {
   /** Runs the statements that enforce foreign keys. */
   public interface NestedStatementRunner {
@@ -28,5 +33,9 @@ public record EngineServices(
 
   public MemoryPool memoryPool() {
     return spillLimits.pool();
+  }
+
+  public Authorizer createAuthorizer(Transaction transaction, ExecutionContext context) {
+    return access.createAuthorizer(transaction, context.getIdentity(), context.hasChangedSchema());
   }
 }

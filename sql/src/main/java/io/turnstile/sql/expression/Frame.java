@@ -2,6 +2,7 @@ package io.turnstile.sql.expression;
 
 import io.turnstile.sql.BackgroundContext;
 import io.turnstile.sql.ExecutionContext;
+import io.turnstile.sql.access.Authorizer;
 import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.executor.UniqueKeySearch;
 import io.turnstile.sql.function.FunctionContext;
@@ -251,7 +252,7 @@ public final class Frame implements AutoCloseable, Workspace.Owner {
 
   public SequenceAccess getSequences() {
     if (sequences == null) {
-      sequences = new SequenceAccess(transaction, services.counters(), context);
+      sequences = new SequenceAccess(transaction, services, context);
     }
     return sequences;
   }
@@ -451,5 +452,10 @@ public final class Frame implements AutoCloseable, Workspace.Owner {
     }
     uniqueKeySearches = null;
     memory.close();
+  }
+
+  /** Returns what the session may do at this point of the statement. */
+  public Authorizer createAuthorizer() {
+    return services.createAuthorizer(transaction, context);
   }
 }

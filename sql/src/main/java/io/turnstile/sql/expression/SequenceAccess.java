@@ -4,6 +4,10 @@ import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SessionSequenceValues;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.access.Authorizer;
+import io.turnstile.sql.access.Privilege;
+import io.turnstile.sql.access.Requirement;
+import io.turnstile.sql.access.Securable;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CounterAllocator;
 import io.turnstile.sql.catalog.NameResolver;
@@ -16,6 +20,7 @@ import io.turnstile.transaction.Transaction;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -26,11 +31,30 @@ public final class SequenceAccess {
   /** {@code laterDistance} is the sum of the increments that this node has handed out since. */
   private record EarlierValue(SessionSequenceValues.Allocation allocation, double laterDistance) {}
 
+  /** Where the name of a sequence comes from, which decides the privileges that it needs. */
+  public enum Source {
+    /** On the sequence and on its schema. */
+    STATEMENT,
+    /** On the sequence. */
+    STORED_TEXT,
+    /** None. */
+    IDENTITY
+  }
+
+  /** The arguments of {@link #getSequence}, which the statement resolves and checks once. */
+  private record Use(String argument, Source source, List<Privilege> privileges) {}
+
+  private static final List<Privilege> ADVANCING_PRIVILEGES =
+      List.of(Privilege.USAGE, Privilege.UPDATE);
+  private static final List<Privilege> READING_PRIVILEGES =
+      List.of(Privilege.USAGE, Privilege.SELECT);
+
   private final Transaction transaction;
+  private final Authorizer authorizer;
   private final Catalog catalog;
   private final CounterAllocator counters;
   private final ExecutionContext context;
-  private final Map<String, SequenceDefinition> sequencesByArgument = new HashMap<>();
+  private final Map<Use, SequenceDefinition> sequencesByUse = new HashMap<>();
 
   /** The last result of {@code nextval} for each counter, after {@link #followOtherNodes}. */
   private final Map<Long, Long> lastValuesByCounterId = new HashMap<>();
@@ -41,10 +65,11 @@ public final class SequenceAccess {
   private boolean shouldFollowOtherNodes;
 
   public SequenceAccess(
-      Transaction transaction, CounterAllocator counters, ExecutionContext context) {
+      Transaction transaction, EngineServices services, ExecutionContext context) {
+    authorizer = services.createAuthorizer(transaction, context);
     this.transaction = transaction;
     this.catalog = new Catalog(transaction);
-    this.counters = counters;
+    counters = services.counters();
     this.context = context;
   }
 
@@ -56,8 +81,8 @@ public final class SequenceAccess {
     shouldFollowOtherNodes = true;
   }
 
-  public Long getNextValue(String argument) {
-    SequenceDefinition sequence = getSequence(argument);
+  public Long getNextValue(String argument, Source source) {
+    SequenceDefinition sequence = getSequence(argument, source, ADVANCING_PRIVILEGES);
     long counterId = sequence.origin().counterId();
     if (checkedCounterIds.add(counterId)) {
       counters.revokeNumbers(counterId, SequenceFence.readRevokedCount(counterId, transaction));
@@ -81,8 +106,8 @@ public final class SequenceAccess {
     return value;
   }
 
-  public Long getCurrentValue(String argument) {
-    SequenceDefinition sequence = getSequence(argument);
+  public Long getCurrentValue(String argument, Source source) {
+    SequenceDefinition sequence = getSequence(argument, source, READING_PRIVILEGES);
     return requireDefined(
         context.getSequenceValues().getCurrentValue(sequence.id()),
         "currval of sequence \"" + sequence.name() + "\"");
@@ -91,18 +116,18 @@ public final class SequenceAccess {
   public Long getLastValue() {
     SessionSequenceValues values = context.getSequenceValues();
     SequenceDefinition last = values.getLastSequence();
-    return requireDefined(
-        last != null && findCurrentDefinition(last).isPresent()
-            ? values.getCurrentValue(last.id())
-            : null,
-        "lastval");
+    if (last == null || findCurrentDefinition(last).isEmpty()) {
+      return requireDefined(null, "lastval");
+    }
+    requireAnyPrivilege(last, READING_PRIVILEGES);
+    return requireDefined(values.getCurrentValue(last.id()), "lastval");
   }
 
   /**
    * Changes the definition, so that the blocks of other nodes end when this transaction commits.
    */
-  public Long setValue(String argument, Long value, boolean isUsed) {
-    SequenceDefinition sequence = getSequence(argument);
+  public Long setValue(String argument, Source source, Long value, boolean isUsed) {
+    SequenceDefinition sequence = getSequence(argument, source, List.of(Privilege.UPDATE));
     SequenceDefinition.Parameters parameters = sequence.parameters();
     if (value < parameters.minValue() || value > parameters.maxValue()) {
       throw new SqlException(
@@ -112,7 +137,7 @@ public final class SequenceAccess {
     }
     context.markDataModified();
     catalog.replaceCounter(sequence, createOrigin(sequence, value, isUsed), parameters);
-    sequencesByArgument.clear();
+    sequencesByUse.clear();
     if (isUsed) {
       context.getSequenceValues().recordValue(sequence.id(), value);
     }
@@ -228,13 +253,29 @@ public final class SequenceAccess {
     return catalog.findSameSequence(sequence);
   }
 
-  private SequenceDefinition getSequence(String argument) {
-    return sequencesByArgument.computeIfAbsent(
-        argument, _ -> createResolver().getSequence(Parser.parseQualifiedName(argument)));
+  private SequenceDefinition getSequence(
+      String argument, Source source, List<Privilege> privileges) {
+    return sequencesByUse.computeIfAbsent(
+        new Use(argument, source, privileges),
+        _ -> {
+          SequenceDefinition sequence =
+              (source == Source.STATEMENT ? createResolver() : new NameResolver(catalog))
+                  .getSequence(Parser.parseQualifiedName(argument));
+          if (source != Source.IDENTITY) {
+            requireAnyPrivilege(sequence, privileges);
+          }
+          return sequence;
+        });
+  }
+
+  private void requireAnyPrivilege(SequenceDefinition sequence, List<Privilege> privileges) {
+    authorizer.require(
+        new Requirement.ObjectUse(
+            Securable.of(sequence), privileges, Requirement.WHOLE_OBJECT, null));
   }
 
   private NameResolver createResolver() {
-    return new NameResolver(catalog, context.getSearchPath());
+    return authorizer.createResolver(catalog, context.getSearchPath());
   }
 
   private static Long requireDefined(@Nullable Long value, String description) {

@@ -1,5 +1,7 @@
 package io.turnstile.sql.function;
 
+import io.turnstile.sql.access.FileRole;
+import io.turnstile.sql.access.Identity;
 import io.turnstile.sql.activity.ClusterSessions;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.type.OutputStyle;
@@ -23,7 +25,13 @@ public interface FunctionContext {
   /** Returns the start of the statement as a {@code timestamptz} value. */
   long getStatementTimestamp();
 
+  /** Returns the user that has logged in. */
   String getUserName();
+
+  /** Work without a session has all privileges. */
+  default Identity getIdentity() {
+    return Identity.ofLogin(new Identity.FileLogin(getUserName(), FileRole.ADMIN));
+  }
 
   /** Returns a session setting as {@code SHOW} does, or null if it does not exist. */
   @Nullable String getSetting(String name);

@@ -60,11 +60,11 @@ public final class SystemFunctions {
     addStable(
         registry,
         NAME,
-        FunctionContext::getUserName,
+        context -> context.getIdentity().currentUser(),
         "current_user",
-        "session_user",
         "current_role",
         "user");
+    addStable(registry, NAME, context -> context.getIdentity().sessionUser(), "session_user");
     addStable(registry, NAME, _ -> DATABASE_NAME, "current_database", "current_catalog");
 
     addStable(

@@ -40,7 +40,10 @@ public final class Parser {
         || first.matches("alter")
         || first.matches("drop")
         || first.matches("truncate")
-        || first.matches("comment");
+        || first.matches("comment")
+        || first.matches("grant")
+        || first.matches("revoke")
+        || first.matches("reassign");
   }
 
   /** Parses one statement, whose {@code tokens} come from {@link Lexer#tokenize}. */
@@ -53,15 +56,12 @@ public final class Parser {
         "checkpoint",
         "cluster",
         "do",
-        "grant",
         "import",
         "listen",
         "load",
         "notify",
-        "reassign",
         "refresh",
         "reindex",
-        "revoke",
         "security");
     Statement statement;
     if (stream.accept("explain")) {

@@ -32,6 +32,10 @@ final class SchemaParser {
   }
 
   SchemaStatement parseSchemaStatement() {
+    AccessStatement change = new AccessParser(tokens).tryParseStatement();
+    if (change != null) {
+      return new SchemaStatement.ChangeAccess(change);
+    }
     if (tokens.accept("create", "publication")) {
       return new PublicationParser(tokens).parseCreate();
     } else if (tokens.accept("alter", "publication")) {
@@ -63,7 +67,8 @@ final class SchemaParser {
               : parseAlter(parseObjectType("ALTER"));
       case "drop" -> parseDrop(parseObjectType("DROP"));
       case "comment" -> parseComment();
-      default -> parseTruncate();
+      case "truncate" -> parseTruncate();
+      default -> throw tokens.createSyntaxError();
     };
   }
 
@@ -83,8 +88,7 @@ final class SchemaParser {
       return new SchemaStatement.RenameSchema(name, tokens.parseIdentifier());
     }
     tokens.expect("owner", "to");
-    tokens.parseLabel();
-    return new SchemaStatement.ChangeSchemaOwner(name);
+    return new SchemaStatement.ChangeSchemaOwner(name, AccessParser.parseRoleName(tokens));
   }
 
   private ObjectType parseObjectType(String context) {
@@ -105,10 +109,11 @@ final class SchemaParser {
     }
     if (tokens.accept("schema")) {
       boolean isIfNotExists = tokens.accept("if", "not", "exists");
-      tokens.refuse("CREATE SCHEMA", "authorization");
-      String name = tokens.parseIdentifier();
-      tokens.refuse("CREATE SCHEMA with", "authorization", "create", "grant");
-      return new SchemaStatement.CreateSchema(name, isIfNotExists);
+      String name = tokens.isAt("authorization") ? null : tokens.parseIdentifier();
+      AccessStatement.RoleName owner =
+          tokens.accept("authorization") ? AccessParser.parseRoleName(tokens) : null;
+      tokens.refuse("CREATE SCHEMA with", "create", "grant");
+      return new SchemaStatement.CreateSchema(name, owner, isIfNotExists);
     }
     if (tokens.accept("unique", "index")) {
       return tables.parseCreateIndex(true);
@@ -156,8 +161,7 @@ final class SchemaParser {
       return new Rename(type, name, isIfExists, tokens.parseIdentifier());
     }
     if (tokens.accept("owner", "to")) {
-      tokens.parseLabel();
-      return new ChangeOwner(type, name, isIfExists);
+      return new ChangeOwner(type, name, isIfExists, AccessParser.parseRoleName(tokens));
     }
     return switch (type) {
       case TABLE -> new AlterTable(name, isIfExists, tables.parseAlterActions());

@@ -57,11 +57,15 @@ public sealed interface SchemaStatement extends Statement {
   /** A statement on schemas themselves. */
   sealed interface NamespaceStatement extends SchemaStatement {}
 
-  record CreateSchema(String name, boolean isIfNotExists) implements NamespaceStatement {}
+  /** Without a name, the schema gets that of {@code owner}. */
+  record CreateSchema(
+      @Nullable String name, AccessStatement.@Nullable RoleName owner, boolean isIfNotExists)
+      implements NamespaceStatement {}
 
   record RenameSchema(String name, String newName) implements NamespaceStatement {}
 
-  record ChangeSchemaOwner(String name) implements NamespaceStatement {}
+  record ChangeSchemaOwner(String name, AccessStatement.RoleName owner)
+      implements NamespaceStatement {}
 
   record CommentOnSchema(String name, @Nullable String text) implements NamespaceStatement {}
 
@@ -100,7 +104,10 @@ public sealed interface SchemaStatement extends Statement {
   record Rename(ObjectType objectType, QualifiedName name, boolean isIfExists, String newName)
       implements SchemaStatement {}
 
-  record ChangeOwner(ObjectType objectType, QualifiedName name, boolean isIfExists)
+  record ChangeAccess(AccessStatement change) implements SchemaStatement {}
+
+  record ChangeOwner(
+      ObjectType objectType, QualifiedName name, boolean isIfExists, AccessStatement.RoleName owner)
       implements SchemaStatement {}
 
   /** {@code COMMENT ON} a whole object; a null {@code text} removes the comment. */

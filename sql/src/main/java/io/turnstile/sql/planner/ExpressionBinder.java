@@ -205,6 +205,9 @@ record ExpressionBinder(
 
   Expression useField(Expression field) {
     findViewAnalyzer().ifPresent(analyzer -> analyzer.recordUse(field));
+    if (!isStored) {
+      state.getRequirements().addRead(field);
+    }
     state.markUsed(field.getSlots());
     return field;
   }
@@ -328,7 +331,7 @@ record ExpressionBinder(
   }
 
   private Expression bindCast(TypeCast cast) {
-    SqlType type = state.getNames().resolveType(cast.type());
+    SqlType type = (isStored ? state.getStoredNames() : state.getNames()).resolveType(cast.type());
     if (cast.type().isSerial()) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT, "a serial type exists only in a column definition");

@@ -5,6 +5,7 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.Operations;
+import io.turnstile.sql.expression.SequenceAccess;
 import io.turnstile.sql.function.Aggregates;
 import io.turnstile.sql.function.Functions;
 import io.turnstile.sql.function.JsonConversions;
@@ -204,6 +205,10 @@ final class FunctionBinder {
           default -> List.of(SqlType.TEXT);
         };
     requireSignature(name, arguments, types);
+    SequenceAccess.Source source =
+        binder.isStored() && !arguments.isEmpty() && arguments.getFirst() instanceof Leaves.Constant
+            ? SequenceAccess.Source.STORED_TEXT
+            : SequenceAccess.Source.STATEMENT;
     if (isRelationArgumentFirst(name)
         && arguments.getFirst() instanceof Leaves.Constant(String text, SqlType type)
         && type == SqlType.UNKNOWN) {
@@ -216,13 +221,16 @@ final class FunctionBinder {
         name.equals("pg_get_serial_sequence") ? SqlType.TEXT : SqlType.INT8,
         coercions.coerceArguments(arguments, types),
         switch (name) {
-          case "nextval" -> (sequences, values) -> sequences.getNextValue((String) values[0]);
-          case "currval" -> (sequences, values) -> sequences.getCurrentValue((String) values[0]);
+          case "nextval" ->
+              (sequences, values) -> sequences.getNextValue((String) values[0], source);
+          case "currval" ->
+              (sequences, values) -> sequences.getCurrentValue((String) values[0], source);
           case "lastval" -> (sequences, _) -> sequences.getLastValue();
           case "setval" ->
               (sequences, values) ->
                   sequences.setValue(
                       (String) values[0],
+                      source,
                       (Long) values[1],
                       values.length < 3 || (Boolean) values[2]);
           default ->

@@ -2,6 +2,8 @@ package io.turnstile.sql.planner;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.access.Privilege;
+import io.turnstile.sql.access.Requirement;
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
@@ -62,6 +64,10 @@ final class ModificationPlanner {
     List<ColumnDefinition> columns = columnIndexes.stream().map(table.columns()::get).toList();
     Planned source = planInsertSource(insert, columns, scope);
     List<Expression> sourceValues = source.outputs().expressions();
+    state
+        .getRequirements()
+        .addUse(
+            table, Privilege.INSERT, List.copyOf(columnIndexes.subList(0, sourceValues.size())));
     List<Expression> values = new ArrayList<>();
     for (int i = 0; i < table.columns().size(); i++) {
       int position = columnIndexes.indexOf(i);
@@ -180,6 +186,7 @@ final class ModificationPlanner {
   private InsertRows.ConflictAction bindConflictAction(
       OnConflict onConflict, TableSource target, TableWriter writer, Scope scope) {
     var excluded = new TableSource(state, target.getTable(), "excluded");
+    state.getRequirements().addTable(excluded, false);
     Scope actionScope = scope.enter(target.getNamespace().concatenate(excluded.getNamespace()));
     return new InsertRows.ConflictAction(
         inferArbiters(onConflict, target, writer, scope),
@@ -216,6 +223,11 @@ final class ModificationPlanner {
           && index.kind() != IndexDefinition.Kind.ROW_ID
           && (!hasTarget || isNamed || isInferred)) {
         arbiters.add(candidate);
+        if (isNamed) {
+          state
+              .getRequirements()
+              .addUse(target.getTable(), Privilege.SELECT, index.columnIndexes());
+        }
       }
     }
     return arbiters;
@@ -296,7 +308,10 @@ final class ModificationPlanner {
             "multiple assignments to same column \"" + assignment.columnName() + "\"");
       }
     }
-    state.recordChangedColumns(table, assignedNames.stream().map(table::getColumnIndex).toList());
+    List<Integer> assignedIndexes =
+        assignedNames.stream().map(table::getColumnIndex).sorted().toList();
+    state.recordChangedColumns(table, assignedIndexes);
+    state.getRequirements().addUse(table, Privilege.UPDATE, assignedIndexes);
     state.recordChangedColumns(table, table.getGeneratedColumnIndexes());
     return values;
   }
@@ -334,6 +349,7 @@ final class ModificationPlanner {
     List<Expression> newValues =
         assignments.isEmpty() ? List.of() : bindAssignments(assignments, target, scope);
     if (assignments.isEmpty()) {
+      state.getRequirements().addUse(target.getTable(), Privilege.DELETE, Requirement.WHOLE_OBJECT);
       state.recordChangedColumns(target.getTable(), target.getTable().getVisibleColumnIndexes());
     }
     target.useAllColumns();
@@ -355,10 +371,13 @@ final class ModificationPlanner {
         || state.getRelation(reference.name()) instanceof ViewDefinition) {
       throw SqlException.createUnsupported("writing to a view or a system table");
     }
-    return new TableSource(
-        state,
-        state.referenceTable(state.getRelation(reference.name()), true),
-        reference.alias().name());
+    var target =
+        new TableSource(
+            state,
+            state.referenceTable(state.getRelation(reference.name()), true),
+            reference.alias().name());
+    state.getRequirements().addTable(target, false);
+    return target;
   }
 
   private SelectList bindReturning(List<SelectItem> items, Scope scope) {

@@ -8,7 +8,6 @@ import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.NameResolver;
 import io.turnstile.sql.catalog.ObjectName;
-import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.executor.CommonTableScan;
 import io.turnstile.sql.executor.PlanNode;
@@ -92,6 +91,8 @@ final class PlanningState {
   private final BitSet usedSlots = new BitSet();
   private final BitSet computedSlots = new BitSet();
   private final Map<QualifiedName, CatalogEntry> relations = new HashMap<>();
+  private final Map<QualifiedName, CatalogEntry> relationsOfViews = new HashMap<>();
+  private final RequirementCollector requirements = new RequirementCollector();
   private final Set<ObjectName> tableNames = new HashSet<>();
   private final Set<ObjectName> repeatedTableNames = new HashSet<>();
   private final Set<ObjectName> writtenTableNames = new HashSet<>();
@@ -137,7 +138,7 @@ final class PlanningState {
 
   PlanningState(Catalog catalog, List<SqlType> parameterTypes, int tokenCount) {
     this.catalog = catalog;
-    storedNames = new NameResolver(catalog, SearchPath.STORED);
+    storedNames = new NameResolver(catalog);
     names = storedNames;
     this.nodeLimit = BASE_NODE_LIMIT + NODE_LIMIT_PER_TOKEN * tokenCount;
     this.parameterTypes = parameterTypes.toArray(SqlType[]::new);
@@ -216,6 +217,14 @@ final class PlanningState {
     return viewDepth == 0 ? names : storedNames;
   }
 
+  NameResolver getStoredNames() {
+    return storedNames;
+  }
+
+  RequirementCollector getRequirements() {
+    return requirements;
+  }
+
   void setEstimates(PlanEstimates estimates) {
     this.estimates = estimates;
   }
@@ -285,20 +294,19 @@ final class PlanningState {
 
   /** Reads a table, view or sequence once for the statement. */
   CatalogEntry getRelation(QualifiedName name) {
-    return relations.computeIfAbsent(
-        viewDepth > 0 && name.schemaName() == null
-            ? new QualifiedName(ObjectName.PUBLIC_SCHEMA, name.name())
-            : name,
-        key ->
-            getNames()
-                .findRelation(key)
-                .orElseThrow(
-                    () ->
-                        name.schemaName() == null && name.name().startsWith("pg_")
-                            ? SystemRelations.createUnsupported(name)
-                            : new SqlException(
-                                SqlState.UNDEFINED_TABLE,
-                                "relation \"" + name + "\" does not exist")));
+    return (viewDepth == 0 ? relations : relationsOfViews)
+        .computeIfAbsent(
+            name,
+            key ->
+                getNames()
+                    .findRelation(key)
+                    .orElseThrow(
+                        () ->
+                            name.schemaName() == null && name.name().startsWith("pg_")
+                                ? SystemRelations.createUnsupported(name)
+                                : new SqlException(
+                                    SqlState.UNDEFINED_TABLE,
+                                    "relation \"" + name + "\" does not exist")));
   }
 
   /** Returns whether one part of the statement could see what another part writes. */

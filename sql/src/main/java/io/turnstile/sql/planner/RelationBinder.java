@@ -1,6 +1,8 @@
 package io.turnstile.sql.planner;
 
 import io.turnstile.sql.SqlException;
+import io.turnstile.sql.access.Privilege;
+import io.turnstile.sql.access.Requirement;
 import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.SequenceDefinition;
 import io.turnstile.sql.catalog.ViewDefinition;
@@ -74,11 +76,19 @@ final class RelationBinder {
 
   private From bindEntry(CatalogEntry entry, Alias alias) {
     return switch (entry) {
-      case ViewDefinition view -> bindView(view.queryText(), view.getColumnNames(), alias);
+      case ViewDefinition view -> {
+        From from =
+            state
+                .getRequirements()
+                .enterView(view, () -> bindView(view.queryText(), view.getColumnNames(), alias));
+        state.getRequirements().addView(view, from.namespace().fields());
+        yield from;
+      }
       case SequenceDefinition sequence -> bindSequence(sequence, alias);
       default -> {
         var source = new TableSource(state, state.referenceTable(entry, false), alias.name());
         state.getViewAnalyzer().ifPresent(analyzer -> analyzer.recordTable(source));
+        state.getRequirements().addTable(source, true);
         yield new From(
             Relation.JoinTree.of(source), Namespace.ofNamedRowType(alias, source.getFields()));
       }
@@ -156,6 +166,7 @@ final class RelationBinder {
   }
 
   private From bindSequence(SequenceDefinition sequence, Alias alias) {
+    state.getRequirements().addUse(sequence, Privilege.SELECT, Requirement.WHOLE_OBJECT);
     List<Column> columns =
         SequenceScan.COLUMNS.stream()
             .map(field -> allocateColumn(field.name(), field.type()))

@@ -2,6 +2,7 @@ package io.turnstile.sql.planner;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.access.Privilege;
 import io.turnstile.sql.executor.Aggregation;
 import io.turnstile.sql.executor.Distinct;
 import io.turnstile.sql.executor.FunctionScan;
@@ -324,6 +325,8 @@ final class SelectPlanner {
       }
       tables.forEach(TableSource::disableTracking);
     }
+    tables.forEach(
+        table -> state.getRequirements().addUse(table.getTable(), Privilege.UPDATE, List.of()));
     return tables.stream().mapToInt(TableSource::useKeySlot).toArray();
   }
 

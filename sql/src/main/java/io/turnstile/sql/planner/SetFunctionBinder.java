@@ -14,7 +14,6 @@ import io.turnstile.sql.parser.ExpressionSyntax.FunctionCall;
 import io.turnstile.sql.systemcatalog.CatalogCall;
 import io.turnstile.sql.systemcatalog.CatalogFunction;
 import io.turnstile.sql.systemcatalog.CatalogFunctions;
-import io.turnstile.sql.systemcatalog.ReplicationFunctions;
 import io.turnstile.sql.type.Interval;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
@@ -38,7 +37,7 @@ final class SetFunctionBinder {
   static boolean isSetFunction(String name) {
     return name.equals("generate_series")
         || name.equals("unnest")
-        || ReplicationFunctions.isSetFunction(name)
+        || CatalogFunctions.isSetFunction(name)
         || SetFunctions.isSetFunction(name);
   }
 
@@ -83,7 +82,7 @@ final class SetFunctionBinder {
     if (call.name().equals("generate_series")) {
       return List.of(bindSeries(arguments));
     }
-    if (ReplicationFunctions.isSetFunction(call.name())) {
+    if (CatalogFunctions.isSetFunction(call.name())) {
       CatalogFunction function =
           CatalogFunctions.resolve(call.name(), Coercions.getTypes(arguments));
       return List.of(

@@ -1,6 +1,8 @@
 package io.turnstile.sql.planner;
 
 import io.turnstile.sql.StatementDescription;
+import io.turnstile.sql.access.Authorizer;
+import io.turnstile.sql.access.Requirements;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.NameResolver;
 import io.turnstile.sql.catalog.SearchPath;
@@ -41,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedLiterals the literals whose values the plan depends on
  * @param pinnedZone the time zone of {@code pinnedLiterals}, or null if the plan suits every zone
  * @param dependencies the catalog entries that the plan was made from
+ * @param requirements what each execution must check, because all users share a plan
+ * @param isUserSpecific whether a name has another meaning for a user with more privileges
  * @param assumptions the estimates that the plan was chosen by
  * @param relationIds the indexes of the tables that the statement names
  * @param heapBytes an estimate of the heap that the plan retains
@@ -54,6 +58,8 @@ public record StatementPlan(
     @Nullable SqlTimeZone pinnedZone,
     List<Catalog.Dependency> dependencies,
     SearchPath.Condition pathCondition,
+    Requirements requirements,
+    boolean isUserSpecific,
     List<PlanEstimates.Assumption> assumptions,
     Set<Long> relationIds,
     int slotCount,
@@ -85,12 +91,13 @@ public record StatementPlan(
       StatementValues values,
       TransactionView view,
       SearchPath path,
+      Authorizer authorizer,
       StatisticsService statistics,
       LongConsumer memoryAccount) {
     Statement statement = Parser.parseStatement(text, tokens).statement();
     var state = new PlanningState(Catalog.createReadOnly(view), parameterTypes, tokens.size());
     state.setMemoryAccount(memoryAccount, tokens.size() * Lexer.RETAINED_BYTES_PER_TOKEN);
-    var names = new NameResolver(state.getCatalog(), path);
+    NameResolver names = authorizer.createResolver(state.getCatalog(), path);
     state.setNames(names);
     state.setLiteralZone(values.literalZone());
     var estimates =
@@ -133,6 +140,8 @@ public record StatementPlan(
         state.findPinnedZone(),
         state.getCatalog().getDependencies(),
         names.getPathCondition(),
+        state.getRequirements().build(names.getUsedSchemaNames()),
+        names.hasSkippedObject(),
         estimates.getAssumptions(),
         state.listRelationIds(),
         state.getSlotCount(),

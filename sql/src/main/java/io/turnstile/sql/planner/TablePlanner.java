@@ -18,6 +18,7 @@ import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.Operations;
 import io.turnstile.sql.expression.RowExpression;
+import io.turnstile.sql.expression.SequenceAccess;
 import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.type.SqlType;
@@ -57,6 +58,9 @@ public final class TablePlanner {
       return new Operations.SequenceCall(
           "row_id", SqlType.INT8, List.of(), (sequences, _) -> sequences.allocateRowId());
     }
+    if (column.isIdentity()) {
+      return new Coercions(state).coerceToColumn(bindIdentityValue(column), column);
+    }
     // The writer computes a generated column.
     if (column.getDefaultExpression().isEmpty() || column.isGenerated()) {
       return new Leaves.Constant(null, column.getType());
@@ -64,6 +68,19 @@ public final class TablePlanner {
     return new Coercions(state)
         .coerceToColumn(
             bindDefaultValue(Parser.parseExpression(column.getDefaultExpression().get())), column);
+  }
+
+  /** Unlike the default of a serial column, it needs no privilege on the sequence. */
+  private Expression bindIdentityValue(ColumnDefinition column) {
+    state.recordVolatileCall();
+    return new Operations.SequenceCall(
+        "nextval",
+        SqlType.INT8,
+        List.of(
+            new Leaves.Constant(
+                column.findIdentitySequenceName().orElseThrow().formatQualified(), SqlType.TEXT)),
+        (sequences, values) ->
+            sequences.getNextValue((String) values[0], SequenceAccess.Source.IDENTITY));
   }
 
   Expression bindDefaultValue(ExpressionSyntax syntax) {

@@ -6,7 +6,6 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.NameResolver;
 import io.turnstile.sql.catalog.ObjectName;
-import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.catalog.ViewDefinition;
 import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.expression.Expression;
@@ -86,8 +85,7 @@ public final class ViewAnalyzer {
    */
   public static Result analyzeQuery(
       Catalog catalog, String text, List<String> columnNames, LiteralContext context) {
-    return analyzeNewQuery(
-        catalog, new NameResolver(catalog, SearchPath.STORED), text, columnNames, context);
+    return analyzeNewQuery(catalog, new NameResolver(catalog), text, columnNames, context);
   }
 
   /** Like {@link #analyzeQuery}, for a query whose relations {@code names} resolves. */
@@ -104,7 +102,7 @@ public final class ViewAnalyzer {
       stored =
           new ViewAnalyzer(
               catalog,
-              new NameResolver(catalog, SearchPath.STORED),
+              new NameResolver(catalog),
               context.relabeledEnum().isPresent() ? text : resolvedText,
               LiteralContext.STORED);
     } catch (SqlException e) {

@@ -13,9 +13,15 @@ import io.turnstile.sql.StatementDescription;
 import io.turnstile.sql.StatementRepeater;
 import io.turnstile.sql.StatementResult;
 import io.turnstile.sql.access.FileRole;
+import io.turnstile.sql.access.Identity;
+import io.turnstile.sql.access.Privilege;
+import io.turnstile.sql.access.Requirement;
+import io.turnstile.sql.access.Securable;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.InspectingReader;
 import io.turnstile.sql.catalog.NameResolver;
+import io.turnstile.sql.catalog.SchemaObject;
 import io.turnstile.sql.catalog.Schemas;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.copy.CopyFormatter;
@@ -44,7 +50,7 @@ import org.jspecify.annotations.Nullable;
 /** Executes each kind of {@link Command}, after checking the user's role and the access mode. */
 final class CommandExecutor {
   private final SqlEngine engine;
-  private final FileRole role;
+
   private final StatementContext context;
   private final Settings settings;
   private final TransactionBlock block;
@@ -54,14 +60,13 @@ final class CommandExecutor {
 
   CommandExecutor(
       SqlEngine engine,
-      FileRole role,
       StatementContext context,
       TransactionBlock block,
       NamedStatements namedStatements,
       ClientConnection client) {
     this.namedStatements = namedStatements;
     this.engine = engine;
-    this.role = role;
+
     this.context = context;
     this.block = block;
     this.client = client;
@@ -136,7 +141,7 @@ final class CommandExecutor {
               "LOCK TABLE",
               () -> {
                 requireTransactionBlock("LOCK TABLE", isInImplicitBlock);
-                resolveNames(resolver -> names.stream().map(resolver::getRelation).toList());
+                lockTables(names);
               });
       case Command.Begin begin ->
           runCommand(
@@ -176,7 +181,7 @@ final class CommandExecutor {
                   block.useSnapshot(
                       "SET TRANSACTION SNAPSHOT",
                       () -> engine.getReplicationSlots().importSnapshot(name, context)));
-      case Command.ResetAll _ -> runCommand("RESET", settings::resetAll);
+      case Command.ResetAll _ -> runCommand("RESET", () -> settings.resetAll(false));
       case Command.Show(String name) ->
           new FixedResult(
               "SHOW",
@@ -243,6 +248,12 @@ final class CommandExecutor {
       if (!statement.isQuery()) {
         context.markDataModified();
       }
+      if (statement.isSchemaChange()) {
+        if (!statement.checksPrivileges()) {
+          context.getAccess().requireSuperuser(context.getIdentity());
+        }
+        context.markSchemaChanged();
+      }
     }
     if (statement.canRunOnline()
         && isLastStatement
@@ -265,8 +276,10 @@ final class CommandExecutor {
         steps.getTransaction(statement, !isLastStatement), parameters, context, rowLimit);
   }
 
+  /** The statement itself checks the privileges of a stored role. */
   private void prepareWrite(FileRole requiredRole) {
-    if (!role.includes(requiredRole)) {
+    FileRole role = context.getIdentity().findFileRole();
+    if (role != null && !role.includes(requiredRole)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: user \"%s\" has role %s, and the statement requires %s"
@@ -303,26 +316,55 @@ final class CommandExecutor {
     }
   }
 
+  private void lockTables(List<QualifiedName> names) {
+    for (QualifiedName name : names) {
+      if (resolveNames(resolver -> resolver.getRelation(name)) instanceof SchemaObject object) {
+        engine
+            .createAuthorizer(block.getReadTransaction(), context)
+            .require(Requirement.of(Securable.of(object), Privilege.SELECT));
+      }
+    }
+  }
+
+  /** As in PostgreSQL, a stored role skips the tables of others. */
+  private boolean canMaintain(TableDefinition table, String commandName) {
+    Identity identity = context.getIdentity();
+    if (identity.findFileRole() != null
+        || engine
+            .getAccessControl()
+            .createChecker(new InspectingReader(block.getReadTransaction()), identity)
+            .isOwner(Securable.of(table))) {
+      return true;
+    }
+    context.sendWarning(
+        SqlState.WARNING,
+        "skipping \"%s\": only its owner can run %s".formatted(table.name(), commandName));
+    return false;
+  }
+
   private void maintainTables(Command.Maintain command) {
     if (command.isFull()) {
       prepareWrite(FileRole.ADMIN);
       var _ = block.getWriteTransaction();
     }
-    List<TableDefinition> tables =
+    List<TableDefinition> namedTables =
         command.tableNames().isEmpty()
             ? readCatalog(Catalog::listTables)
             : resolveNames(
                 resolver -> command.tableNames().stream().map(resolver::getTable).toList());
+    List<TableDefinition> tables =
+        namedTables.stream().filter(table -> canMaintain(table, command.tag())).toList();
+    FileRole role = context.getIdentity().findFileRole();
     // VACUUM FULL also removes the keys of deleted rows from the statistics.
     if (command.isFull() || command.shouldAnalyze()) {
-      if (role.includes(FileRole.READ_WRITE)) {
+      if (role == null || role.includes(FileRole.READ_WRITE)) {
         tables.forEach(table -> engine.getStatistics().analyzeTable(table, context));
       } else {
         context.sendNotice(
             "skipping ANALYZE, which requires role " + FileRole.READ_WRITE.getDisplayName());
       }
     }
-    if (command.isFull()) {
+    if (command.isFull() && (role != null || !tables.isEmpty())) {
       requestCompaction(tables);
     }
   }
@@ -622,7 +664,7 @@ final class CommandExecutor {
 
   private void discardAll() {
     client.preventRetry();
-    settings.resetAll();
+    settings.resetAll(true);
     context.getSequenceValues().clear();
     context.getAdvisoryLocks().unlockAll();
     block.getCursors().closeAll();
@@ -636,6 +678,11 @@ final class CommandExecutor {
   }
 
   private <T> T resolveNames(Function<NameResolver, T> reader) {
-    return readCatalog(catalog -> reader.apply(new NameResolver(catalog, context.getSearchPath())));
+    return readCatalog(
+        catalog ->
+            reader.apply(
+                engine
+                    .createAuthorizer(block.getReadTransaction(), context)
+                    .createResolver(catalog, context.getSearchPath())));
   }
 }

@@ -3,8 +3,8 @@ package io.turnstile.sql.session;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
-import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.parser.QualifiedName;
+import io.turnstile.sql.parser.SettingParser;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.parser.TokenStream;
 import io.turnstile.sql.type.Interval;
@@ -20,8 +20,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Parses transaction control and the other session commands, and passes the rest to the engine. */
@@ -251,16 +249,7 @@ final class CommandParser {
         stream.expect("to");
       }
     }
-    Optional<String> value =
-        stream.accept("default") || (name.equals("timezone") && stream.accept("local"))
-            ? Optional.empty()
-            : Optional.of(
-                stream.parseList(() -> parseOptionValue(stream)).stream()
-                    .map(
-                        name.equals("search_path")
-                            ? Identifiers::quoteIfNeeded
-                            : UnaryOperator.<String>identity())
-                    .collect(Collectors.joining(", ")));
+    Optional<String> value = SettingParser.parseValue(stream, name);
     return new Command.ChangeSettings("SET", List.of(new Command.Assignment(name, value)), isLocal);
   }
 
@@ -285,20 +274,7 @@ final class CommandParser {
     if (stream.accept("session", "authorization")) {
       return "session_authorization";
     }
-    var name = new StringBuilder(stream.parseIdentifier());
-    while (stream.accept(".")) {
-      name.append('.').append(stream.parseLabel());
-    }
-    return name.toString();
-  }
-
-  /** Parses a word, a string or a signed number. */
-  static String parseOptionValue(TokenStream stream) {
-    String sign = stream.isAtAny("-", "+") ? stream.next().text() : "";
-    return switch (stream.peek().kind()) {
-      case WORD, QUOTED_IDENTIFIER, STRING, INT4, INT8, NUMERIC -> sign + stream.next().text();
-      case PARAMETER, OPERATOR, PUNCTUATION, END -> throw stream.createSyntaxError();
-    };
+    return SettingParser.parseName(stream);
   }
 
   /** All options but {@code FULL} are storage hints, and have no effect. */
@@ -310,7 +286,7 @@ final class CommandParser {
               () ->
                   Map.entry(
                       stream.parseLabel(),
-                      stream.isAtAny(",", ")") ? "true" : parseOptionValue(stream)))
+                      stream.isAtAny(",", ")") ? "true" : SettingParser.parseOptionValue(stream)))
           .forEach(option -> options.put(option.getKey(), option.getValue()));
     }
     while (stream.isAtAny("full", "freeze", "verbose", "analyze", "analyse")) {

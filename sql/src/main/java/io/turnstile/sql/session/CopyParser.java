@@ -7,6 +7,7 @@ import io.turnstile.sql.SqlStatement;
 import io.turnstile.sql.copy.CopyOptions;
 import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.parser.QualifiedName;
+import io.turnstile.sql.parser.SettingParser;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.parser.TokenStream;
 import java.util.HashMap;
@@ -104,7 +105,7 @@ final class CopyParser {
           name,
           stream.isAt("(")
               ? stream.parseOptionalNames()
-              : List.of(CommandParser.parseOptionValue(stream)));
+              : List.of(SettingParser.parseOptionValue(stream)));
     }
     return name;
   }
@@ -118,7 +119,7 @@ final class CopyParser {
     } else if (stream.isAtAny("delimiter", "null", "quote", "escape", "encoding")) {
       String name = stream.next().text();
       stream.accept("as");
-      addOption(name, List.of(CommandParser.parseOptionValue(stream)));
+      addOption(name, List.of(SettingParser.parseOptionValue(stream)));
     } else {
       stream.expect("force");
       String name = "force_" + (stream.accept("not") ? "not_" : "") + stream.parseLabel();

@@ -3,13 +3,19 @@ package io.turnstile.sql.session;
 import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.access.FileRole;
+import io.turnstile.sql.access.Identity;
+import io.turnstile.sql.access.RoleDefinition;
+import io.turnstile.sql.access.Roles;
 import io.turnstile.sql.activity.SingleNode;
 import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.expression.AllocationAccount;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.type.SqlTimeZone;
+import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionManager;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -79,24 +85,55 @@ public final class SessionFactory {
     }
   }
 
+  /** Follows each change of the users file. */
+  public void setFileUsers(Map<String, FileRole> users) {
+    engine.getAccessControl().setFileUsers(users);
+  }
+
+  /** With {@code isStrict}, it waits for every change that any node has acknowledged. */
+  public Optional<RoleDefinition> findStoredRole(String name, boolean isStrict) {
+    try {
+      if (isStrict) {
+        return engine
+            .getAccessControl()
+            .readStrictly(transaction -> Roles.findStoredRole(transaction, name));
+      }
+      try (Transaction transaction = engine.getAccessControl().beginLocally()) {
+        return Roles.findStoredRole(transaction, name);
+      }
+    } catch (TransactionException e) {
+      throw SqlErrors.translateFailure(e);
+    }
+  }
+
+  /**
+   * Makes the revocations that this node has applied reach its open transactions, and ends the
+   * sessions of dropped roles. One thread calls it periodically.
+   */
+  public void enforceRevocations() {
+    List<Session> sessions =
+        registry.listSessions().stream().filter(Session::dependsOnStoredRoles).toList();
+    if (sessions.isEmpty()) {
+      return;
+    }
+    try {
+      long revocationCount = engine.getAccessControl().refreshRevocationCount();
+      sessions.forEach(session -> session.terminateIfRevoked(revocationCount));
+    } catch (TransactionException _) {
+      // The node does not serve, so no session runs a statement.
+    }
+  }
+
   /** Opens a session whose default settings are {@code startupSettings}. */
   public Session openSession(
-      String userName,
-      FileRole role,
-      Map<String, String> startupSettings,
-      ClientConnection client) {
+      Identity.Login login, Map<String, String> startupSettings, ClientConnection client) {
+    var access = new SessionAccess(engine.getAccessControl(), login);
     var settings =
         new Settings(
-            userName,
-            role,
-            minLoggedDuration,
-            startupSettings,
-            engine.getMemoryPool(),
-            defaultZone);
+            access, minLoggedDuration, startupSettings, engine.getMemoryPool(), defaultZone);
     var context =
         new StatementContext(
-            userName,
-            role,
+            access,
             settings,
             client,
             registry,
@@ -104,13 +141,14 @@ public final class SessionFactory {
             transactionManager,
             leaseMonitor);
     var storage = new StorageTransaction(transactionManager, context, settings);
+    access.setChangingTransaction(
+        () ->
+            context.hasChangedSchema() && storage.hasStarted()
+                ? Optional.of(
+                    storage.getTransaction(StorageTransaction.Validation.BEFORE_STATEMENT))
+                : Optional.empty());
     context.setRowLockCheck(storage::hasWritesOrLocks);
     return new Session(
-        this,
-        engine,
-        role,
-        context,
-        new TransactionBlock(storage, settings, context, engine),
-        client);
+        this, engine, context, new TransactionBlock(storage, settings, context, engine), client);
   }
 }

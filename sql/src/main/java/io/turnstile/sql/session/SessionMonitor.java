@@ -2,7 +2,6 @@ package io.turnstile.sql.session;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
-import io.turnstile.sql.access.FileRole;
 import io.turnstile.sql.activity.ClusterActivity;
 import io.turnstile.sql.activity.ClusterSessions;
 import io.turnstile.sql.activity.NodeActivity;
@@ -27,13 +26,12 @@ final class SessionMonitor implements ClusterSessions {
 
   private final SessionRegistry registry;
   private final StatementContext context;
-  private final FileRole role;
+
   private volatile int processId;
 
-  SessionMonitor(SessionRegistry registry, StatementContext context, FileRole role) {
+  SessionMonitor(SessionRegistry registry, StatementContext context) {
     this.registry = registry;
     this.context = context;
-    this.role = role;
   }
 
   void setOwnProcessId(int assignedId) {
@@ -78,7 +76,7 @@ final class SessionMonitor implements ClusterSessions {
 
   @Override
   public void resetStatements() {
-    if (!"on".equals(context.getSetting("is_superuser"))) {
+    if (!context.isSuperuser()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied for function pg_stat_statements_reset");
@@ -139,7 +137,7 @@ final class SessionMonitor implements ClusterSessions {
 
   /** Returns false if the session does not exist. */
   private boolean deliverSignal(int targetId, Signal.Kind kind) {
-    var signal = new Signal(targetId, kind, context.getUserName(), role == FileRole.ADMIN);
+    var signal = new Signal(targetId, kind, context.getUserName(), context.isSuperuser());
     Signal.Result result = registry.signalLocalSession(signal);
     for (int nodeId : registry.listPossibleIssuers(targetId)) {
       if (result == Signal.Result.NO_SUCH_SESSION) {
@@ -151,12 +149,7 @@ final class SessionMonitor implements ClusterSessions {
     if (result == Signal.Result.PERMISSION_DENIED) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied: user \"%s\" has role %s, and the session with pid %d requires %s"
-              .formatted(
-                  context.getUserName(),
-                  role.getDisplayName(),
-                  targetId,
-                  FileRole.ADMIN.getDisplayName()));
+          "permission denied: only a superuser can signal the session with pid " + targetId);
     }
     // The session may have signaled itself.
     context.throwIfInterrupted();

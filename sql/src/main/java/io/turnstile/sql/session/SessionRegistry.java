@@ -107,7 +107,11 @@ public final class SessionRegistry {
     return entry == null ? Signal.Result.NO_SUCH_SESSION : entry.session().receiveSignal(signal);
   }
 
-  /** Ends each session whose user name and role fail {@code isAuthorized}. */
+  List<Session> listSessions() {
+    return entriesByProcessId.values().stream().map(Entry::session).toList();
+  }
+
+  /** Ends each session of the users file whose user name and role fail {@code isAuthorized}. */
   public void terminateUnauthorizedSessions(BiPredicate<String, FileRole> isAuthorized) {
     entriesByProcessId.values().forEach(entry -> entry.session().terminateUnless(isAuthorized));
   }

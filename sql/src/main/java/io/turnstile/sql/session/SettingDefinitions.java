@@ -58,7 +58,7 @@ final class SettingDefinitions {
     addConstant("integer_datetimes", "on", true);
     addConstant("in_hot_standby", "off", true);
     addConstant("is_superuser", "off", true);
-    // Settings allows only the session's own user for these two.
+    // Settings checks these two against the roles.
     add("session_authorization", "", true, value -> value);
     add("role", "none", false, value -> value);
     addConstant("max_index_keys", "32", false);

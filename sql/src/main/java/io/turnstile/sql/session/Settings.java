@@ -2,7 +2,8 @@ package io.turnstile.sql.session;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
-import io.turnstile.sql.access.FileRole;
+import io.turnstile.sql.access.Identity;
+import io.turnstile.sql.access.RoleDefinition;
 import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.expression.PoolAccount;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -48,6 +50,9 @@ final class Settings {
   private static final int RETAINED_STATE_COUNT = 2;
 
   private static final String CONNECTION_LIFETIME = "turnstile.connection_lifetime";
+  static final String SESSION_USER = "session_authorization";
+  private static final String ROLE = "role";
+  private static final String IS_SUPERUSER = "is_superuser";
   private static final String TRANSACTION_PREFIX = "transaction_";
   static final Set<String> TRANSACTION_MODES =
       Set.of("transaction_isolation", "transaction_read_only", "transaction_deferrable");
@@ -56,6 +61,8 @@ final class Settings {
   private static final Pattern CUSTOM_NAME =
       Pattern.compile(IDENTIFIER + "(?:\\." + IDENTIFIER + ")+");
 
+  private final SessionAccess access;
+  private final boolean hasSuperuserLogin;
   private final Map<String, String> startupValues;
   private final PoolAccount memory;
 
@@ -72,7 +79,11 @@ final class Settings {
 
   private boolean hasChangedInTransaction;
 
-  private boolean canChangeLogging = true;
+  /** False while the node and the role supply their defaults. */
+  private boolean areChangesChecked;
+
+  /** Other threads read it. */
+  private volatile Identity identity;
 
   /** Other threads read it in {@link #getValue}. */
   private volatile State state;
@@ -89,31 +100,49 @@ final class Settings {
   private boolean hasUnreportedChange = true;
 
   Settings(
-      String userName,
-      FileRole role,
+      SessionAccess access,
       Optional<Duration> minLoggedDuration,
       Map<String, String> startupSettings,
       MemoryPool pool,
       SqlTimeZone defaultZone) {
     outputStyle = new OutputStyle(defaultZone, false);
     memory = new PoolAccount(pool, ALLOWANCE_BYTES);
-    Map<String, String> identity =
+    this.access = access;
+    SessionAccess.Defaults defaults = access.admitLogin();
+    hasSuperuserLogin = defaults.isSuperuser();
+    identity = Identity.ofLogin(access.getLogin());
+    Map<String, String> values =
         Map.of(
-            "session_authorization",
-            userName,
-            "is_superuser",
-            role == FileRole.ADMIN ? "on" : "off");
-    state = new State(identity, identity);
+            SESSION_USER, identity.sessionUser(), IS_SUPERUSER, hasSuperuserLogin ? "on" : "off");
+    state = new State(values, values);
     searchPath = parseSearchPath();
     minLoggedDuration.ifPresent(
         duration ->
             setValue(SettingDefinitions.MIN_LOGGED_DURATION, duration.toMillis() + "ms", false));
-    canChangeLogging = role == FileRole.ADMIN;
+    defaults.settings().forEach(this::applyRoleSetting);
+    areChangesChecked = true;
     startupSettings.forEach((name, value) -> setValue(Strings.toLowerCase(name), value, false));
     startupValues = state.sessionValues;
     startupStateBytes = state.estimateHeapBytes();
     largestStateBytes = startupStateBytes;
     idleLockTimeout = findTimeout("turnstile.idle_lock_timeout");
+  }
+
+  private void applyRoleSetting(RoleDefinition.Setting setting) {
+    try {
+      setValue(setting.name(), setting.value(), false);
+    } catch (SqlException e) {
+      // As in PostgreSQL, a default that has become invalid does not prevent the login.
+      e.rethrowIfTransient();
+    }
+  }
+
+  Identity getIdentity() {
+    return identity;
+  }
+
+  boolean hasSuperuserLogin() {
+    return hasSuperuserLogin;
   }
 
   @Nullable String findValue(String name) {
@@ -206,16 +235,27 @@ final class Settings {
     memory.close();
   }
 
-  /** Keeps the connection's lifetime, which a pooler declares once for all of its clients. */
-  void resetAll() {
+  /**
+   * Keeps the connection's lifetime, which a pooler declares once for all of its clients, and
+   * unless {@code shouldResetIdentity} the user and the role.
+   */
+  void resetAll(boolean shouldResetIdentity) {
+    List<String> keptKeys =
+        shouldResetIdentity ? List.of() : List.of(SESSION_USER, ROLE, IS_SUPERUSER);
     Map<String, String> sessionValues = new HashMap<>(startupValues);
-    String lifetime = state.sessionValues.get(CONNECTION_LIFETIME);
-    if (lifetime != null) {
-      sessionValues.put(CONNECTION_LIFETIME, lifetime);
-    }
+    copyValues(state.sessionValues, List.of(CONNECTION_LIFETIME), sessionValues);
     Map<String, String> currentValues = new HashMap<>(sessionValues);
+    sessionValues.keySet().removeAll(keptKeys);
+    currentValues.keySet().removeAll(keptKeys);
+    copyValues(state.sessionValues, keptKeys, sessionValues);
+    copyValues(state.currentValues, keptKeys, currentValues);
     currentValues.put("transaction_read_only", getValue("transaction_read_only"));
     restoreState(new State(sessionValues, currentValues));
+  }
+
+  private static void copyValues(
+      Map<String, String> source, List<String> keys, Map<String, String> target) {
+    keys.stream().filter(source::containsKey).forEach(key -> target.put(key, source.get(key)));
   }
 
   State getState() {
@@ -245,13 +285,19 @@ final class Settings {
     idleInTransactionTimeout = findTimeout("idle_in_transaction_session_timeout");
     idleLockTimeout = findTimeout("turnstile.idle_lock_timeout");
     isReadOnly = getValue("transaction_read_only").equals("on");
-    if (hasNewSearchPath) {
+    Identity newIdentity = createIdentity(getValue(SESSION_USER), getValue(ROLE));
+    if (hasNewSearchPath || !newIdentity.equals(identity)) {
+      identity = newIdentity;
       searchPath = parseSearchPath();
     }
   }
 
+  private Identity createIdentity(String sessionUser, String role) {
+    return new Identity(access.getLogin(), sessionUser, role.equals("none") ? sessionUser : role);
+  }
+
   private SearchPath parseSearchPath() {
-    return SearchPath.parse(getValue("search_path"), getValue("session_authorization"));
+    return SearchPath.parse(getValue("search_path"), identity.currentUser());
   }
 
   SearchPath getSearchPath() {
@@ -335,6 +381,25 @@ final class Settings {
   }
 
   private void setValue(String key, String value, boolean isLocal) {
+    Map<String, String> changes = new HashMap<>();
+    changes.put(key, normalizeValue(key, value));
+    if (key.equals(SESSION_USER) || key.equals(ROLE)) {
+      String role = key.equals(ROLE) ? value : "none";
+      Identity newIdentity =
+          createIdentity(key.equals(ROLE) ? identity.sessionUser() : value, role);
+      changes.put(ROLE, role);
+      changes.put(IS_SUPERUSER, access.admitIdentity(newIdentity) ? "on" : "off");
+    }
+    restoreState(
+        new State(
+            isLocal || TRANSACTION_MODES.contains(key)
+                ? state.sessionValues
+                : copyWith(state.sessionValues, changes),
+            copyWith(state.currentValues, changes)));
+  }
+
+  /** Returns {@code value} as {@code SHOW} would, or fails if the user cannot set it. */
+  String normalizeValue(String key, String value) {
     if (key.length() + value.length() > MAX_TEXT_LENGTH
         || (state.currentValues.size() >= MAX_SETTING_COUNT
             && !state.currentValues.containsKey(key))) {
@@ -348,15 +413,13 @@ final class Settings {
     }
     Optional<SettingDefinitions.Definition> definition = SettingDefinitions.findByKey(key);
     boolean isCustom = key.contains(".") && !key.startsWith("turnstile.");
-    boolean isIdentity =
-        key.equals("session_authorization") || (key.equals("role") && !value.equals("none"));
-    if (isIdentity && !value.equals(getValue("session_authorization"))) {
-      throw SqlException.createUnsupported("changing the session's user or role");
-    }
-    if (key.equals(SettingDefinitions.MIN_LOGGED_DURATION) && !canChangeLogging) {
+
+    if (key.equals(SettingDefinitions.MIN_LOGGED_DURATION)
+        && areChangesChecked
+        && !access.hasAttribute(identity, RoleDefinition.Attribute.SUPERUSER)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied: setting parameter \"" + key + "\" requires role admin");
+          "permission denied: setting parameter \"" + key + "\" requires a superuser");
     }
     if (definition.isEmpty() && !isCustom) {
       throw SettingErrors.createUnrecognized(key);
@@ -368,15 +431,9 @@ final class Settings {
               "Custom parameter names must be two or more simple identifiers separated by dots.");
     }
     String normalized = definition.map(known -> known.normalizer().apply(value)).orElse(value);
-    if (key.equals("timezone")) {
-      normalized = parseTimeZone(normalized).regionName().orElse(normalized);
-    }
-    restoreState(
-        new State(
-            isLocal || TRANSACTION_MODES.contains(key)
-                ? state.sessionValues
-                : copyWith(state.sessionValues, key, normalized),
-            copyWith(state.currentValues, key, normalized)));
+    return key.equals("timezone")
+        ? parseTimeZone(normalized).regionName().orElse(normalized)
+        : normalized;
   }
 
   private Optional<Duration> findTimeout(String name) {
@@ -388,9 +445,9 @@ final class Settings {
   }
 
   private static Map<String, String> copyWith(
-      Map<String, String> values, String key, String value) {
+      Map<String, String> values, Map<String, String> changes) {
     Map<String, String> copy = new HashMap<>(values);
-    copy.put(key, value);
+    copy.putAll(changes);
     return copy;
   }
 }

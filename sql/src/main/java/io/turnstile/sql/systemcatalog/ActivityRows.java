@@ -18,11 +18,11 @@ final class ActivityRows {
 
   private ActivityRows() {}
 
-  /** Only an administrator sees what the sessions of other users do. */
+  /** What a session does is shown only to those who can monitor its user. */
   static void addSessions(SystemCatalog catalog, Rows rows) {
     ClusterActivity activity = getActivity(catalog);
-    boolean isAdmin = "on".equals(catalog.getContext().getSetting("is_superuser"));
-    Map<String, Long> roleOids = ServerRows.listRoles(catalog);
+
+    Map<String, Long> roleOids = AccessRows.listRoleOids(catalog);
     for (SessionActivity session : activity.getSessions()) {
       String userName = session.client().userName();
       Rows.Row row =
@@ -36,7 +36,7 @@ final class ActivityRows {
               .set("backend_xid", session.transactionId().map(Object::toString).orElse(null))
               .set("query", "<insufficient privilege>")
               .set("node_id", session.nodeId());
-      if (isAdmin || userName.equals(catalog.getContext().getUserName())) {
+      if (catalog.getCurrentPrincipal().canMonitor(userName)) {
         setPrivateColumns(row, session);
         setWaitEvent(row, session, activity);
       }

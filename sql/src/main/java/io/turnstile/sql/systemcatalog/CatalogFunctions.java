@@ -13,6 +13,10 @@ import static io.turnstile.sql.type.SqlType.REGTYPE;
 import static io.turnstile.sql.type.SqlType.TEXT;
 import static io.turnstile.sql.type.SqlType.TEXT_ARRAY;
 
+import io.turnstile.sql.access.Grant;
+import io.turnstile.sql.access.Privilege;
+import io.turnstile.sql.access.Requirement;
+import io.turnstile.sql.access.Securable;
 import io.turnstile.sql.catalog.SequenceDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.ViewDefinition;
@@ -32,6 +36,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The functions that read the schema, such as {@code format_type} and {@code pg_get_indexdef}. */
 public final class CatalogFunctions {
@@ -47,6 +52,7 @@ public final class CatalogFunctions {
     addDescriptionFunctions();
     addAbsentObjectFunctions();
     ReplicationFunctions.addFunctions();
+    AccessFunctions.addFunctions();
     StatisticsRows.addSizeFunctions();
     add(
         "pg_blocking_pids",
@@ -60,6 +66,11 @@ public final class CatalogFunctions {
 
   public static boolean isCatalogFunction(String name) {
     return OVERLOADS.containsKey(name);
+  }
+
+  /** Returns whether the catalog function {@code name} returns a list of rows. */
+  public static boolean isSetFunction(String name) {
+    return name.equals(AccessFunctions.EXPLODE_ACL) || ReplicationFunctions.isSetFunction(name);
   }
 
   public static CatalogFunction resolve(String name, List<SqlType> argumentTypes) {
@@ -177,7 +188,7 @@ public final class CatalogFunctions {
                     catalog,
                     ((ObjectReference) Objects.requireNonNull(arguments.values()[0])).oid(),
                     SequenceDefinition.class)
-                .map(sequence -> SequenceScan.readRow(catalog.getFrame(), sequence))
+                .map(sequence -> readSequence(catalog, sequence))
                 .map(row -> Objects.equals(row[2], true) ? row[0] : null));
   }
 
@@ -300,6 +311,15 @@ public final class CatalogFunctions {
             : names);
   }
 
+  private static @Nullable Object[] readSequence(
+      SystemCatalog catalog, SequenceDefinition sequence) {
+    catalog
+        .getFrame()
+        .createAuthorizer()
+        .require(Requirement.of(Securable.of(sequence), Privilege.SELECT, Privilege.USAGE));
+    return SequenceScan.readRow(catalog.getFrame(), sequence);
+  }
+
   private static Optional<String> formatType(SystemCatalog catalog, Arguments arguments) {
     var definitions = new Definitions(catalog);
     return catalog
@@ -344,7 +364,7 @@ public final class CatalogFunctions {
   }
 
   private static String getRoleName(SystemCatalog catalog, long oid) {
-    return new ObjectReferences(catalog, REGROLE).findName(oid).orElse("unknown (OID=" + oid + ")");
+    return AccessRows.findRoleName(catalog, oid).orElse("unknown (OID=" + oid + ")");
   }
 
   private static Optional<List<String>> getDefaultPrivileges(
@@ -352,11 +372,12 @@ public final class CatalogFunctions {
     String objectType = arguments.getText(0);
     String owner = getRoleName(catalog, arguments.getNumber(1));
     String privileges = OWNER_PRIVILEGES.getOrDefault(objectType, "U");
-    String ownerEntry = owner + "=" + privileges + "/" + owner;
+    String ownerEntry = AclItems.formatItem(owner, privileges, owner);
     return Optional.of(
         switch (objectType) {
-          case "T", "f", "l" -> List.of("=" + privileges + "/" + owner, ownerEntry);
-          case "d" -> List.of("=Tc/" + owner, ownerEntry);
+          case "T", "f", "l" ->
+              List.of(AclItems.formatItem(Grant.PUBLIC, privileges, owner), ownerEntry);
+          case "d" -> List.of(AclItems.formatItem(Grant.PUBLIC, "Tc", owner), ownerEntry);
           default -> List.of(ownerEntry);
         });
   }

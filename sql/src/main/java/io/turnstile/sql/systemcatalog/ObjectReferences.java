@@ -108,7 +108,7 @@ final class ObjectReferences {
                   this::formatInputFunction, name -> TypeRows.referToFunction(name).oid()));
     }
     return type == SqlType.REGROLE
-        ? ServerRows.listRoles(catalog)
+        ? AccessRows.listRoleOids(catalog)
         : ServerRows.listSchemas(catalog);
   }
 

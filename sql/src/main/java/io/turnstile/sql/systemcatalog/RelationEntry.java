@@ -165,6 +165,13 @@ record RelationEntry(
         + 1;
   }
 
+  /** Returns the {@code attnum} of a column of the table or view. */
+  int toAttributeNumber(int columnIndex) {
+    return index == null && owner instanceof TableDefinition table
+        ? getAttributeNumber(table, columnIndex)
+        : columnIndex + 1;
+  }
+
   String getSchemaName() {
     return Objects.requireNonNull(name.schemaName());
   }

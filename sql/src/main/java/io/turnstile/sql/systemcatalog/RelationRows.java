@@ -1,5 +1,6 @@
 package io.turnstile.sql.systemcatalog;
 
+import io.turnstile.sql.access.Securable;
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.SequenceDefinition;
@@ -27,7 +28,12 @@ final class RelationRows {
               .set("relname", relation.name().name())
               .set("relnamespace", catalog.getSchemaOid(relation.getSchemaName()))
               .set("reltype", catalog.getRowTypeOid(relation))
-              .set("relowner", ServerRows.OWNER_OID)
+              .set("relowner", AccessRows.getOwnerOid(catalog, relation.owner()))
+              .set(
+                  "relacl",
+                  relation.owner() == null || relation.index() != null
+                      ? null
+                      : AccessRows.formatAcl(catalog.getAcl(Securable.of(relation.owner()))))
               .set(
                   "relam",
                   kind == RelationEntry.Kind.TABLE
@@ -57,7 +63,7 @@ final class RelationRows {
     }
   }
 
-  static void addAttributes(ObjectSet objects, Rows rows) {
+  static void addAttributes(SystemCatalog catalog, ObjectSet objects, Rows rows) {
     for (RelationEntry relation : objects.getRelations()) {
       int number = 0;
       for (RelationEntry.Attribute attribute : relation.attributes()) {
@@ -87,6 +93,7 @@ final class RelationRows {
             .set("attgenerated", column.isGenerated() ? "s" : "")
             .set("attisdropped", isDropped)
             .set("attislocal", true)
+            .set("attacl", AccessRows.formatColumnAcl(catalog, relation, number))
             .set(
                 "attcollation",
                 column.type().collation() == Collation.C

@@ -6,7 +6,6 @@ import static io.turnstile.sql.type.SqlType.OID;
 import static io.turnstile.sql.type.SqlType.PG_LSN;
 import static io.turnstile.sql.type.SqlType.TEXT;
 
-import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.catalog.Publications;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.TableReplication;
@@ -32,8 +31,7 @@ public final class ReplicationFunctions {
 
   private ReplicationFunctions() {}
 
-  /** Returns whether the catalog function {@code name} returns a list of rows. */
-  public static boolean isSetFunction(String name) {
+  static boolean isSetFunction(String name) {
     return name.equals(GET_TABLES) || name.equals(CREATE_SLOT) || name.equals(ADVANCE_SLOT);
   }
 
@@ -69,21 +67,6 @@ public final class ReplicationFunctions {
                     index ->
                         new ObjectReferences(catalog, SqlType.REGCLASS)
                             .resolveOid(index.getOid())));
-    for (SqlType roleType : List.of(NAME, OID)) {
-      CatalogFunctions.add(
-          "pg_has_role",
-          List.of(NAME, roleType, TEXT),
-          BOOL,
-          (catalog, arguments) ->
-              Optional.of(hasRole(catalog, arguments.getText(0), arguments.values()[1])));
-      CatalogFunctions.add(
-          "pg_has_role",
-          List.of(roleType, TEXT),
-          BOOL,
-          (catalog, arguments) ->
-              Optional.of(
-                  hasRole(catalog, catalog.getContext().getUserName(), arguments.values()[0])));
-    }
   }
 
   /**
@@ -192,14 +175,5 @@ public final class ReplicationFunctions {
         .map(RelationEntry::owner)
         .filter(TableDefinition.class::isInstance)
         .map(TableDefinition.class::cast);
-  }
-
-  /** No role has members, so a user has only its own, and an administrator all. */
-  private static boolean hasRole(SystemCatalog catalog, String userName, @Nullable Object role) {
-    ExecutionContext context = catalog.getContext();
-    return userName.equals(role)
-        || Objects.equals(ServerRows.listRoles(catalog).get(userName), role)
-        || (userName.equals(context.getUserName())
-            && "on".equals(context.getSetting("is_superuser")));
   }
 }

@@ -70,7 +70,7 @@ final class ReplicationRows {
         Rows.Row row =
             rows.addRow()
                 .set("pid", sender.processId())
-                .set("usesysid", ServerRows.listRoles(catalog).get(sender.userName()))
+                .set("usesysid", AccessRows.listRoleOids(catalog).get(sender.userName()))
                 .set("usename", sender.userName())
                 .set("application_name", sender.applicationName())
                 .set("state", sender.isCatchingUp() ? "catchup" : "streaming")

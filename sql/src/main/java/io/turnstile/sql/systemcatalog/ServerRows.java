@@ -1,15 +1,16 @@
 package io.turnstile.sql.systemcatalog;
 
-import io.turnstile.sql.catalog.Schema;
+import io.turnstile.sql.access.Acl;
+import io.turnstile.sql.access.Roles;
+import io.turnstile.sql.access.Securable;
 import io.turnstile.sql.function.SystemFunctions;
 import io.turnstile.sql.parser.QualifiedName;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** The rows of the system tables that do not depend on the schema. */
 final class ServerRows {
-  static final long OWNER_OID = 10;
+  static final long OWNER_OID = Roles.INITIAL_SUPERUSER_OID;
   static final long CATALOG_SCHEMA_OID = 11;
 
   static final long HEAP_OID = 2;
@@ -26,11 +27,6 @@ final class ServerRows {
               QualifiedName.INFORMATION_SCHEMA,
               13_000L));
 
-  /** {@code pg_dump} prints no definition for schema {@code public} if it has this owner. */
-  private static final String SCHEMA_OWNER = "pg_database_owner";
-
-  private static final long SCHEMA_OWNER_OID = 6171;
-  private static final long SESSION_USER_OID = 16_383;
   private static final long TABLESPACE_OID = 1663;
 
   private ServerRows() {}
@@ -45,57 +41,26 @@ final class ServerRows {
         });
   }
 
-  /** Returns the OIDs by name of the nominal owner of all objects, and of the session's user. */
-  static Map<String, Long> listRoles(SystemCatalog catalog) {
-    Map<String, Long> oids =
-        new TreeMap<>(
-            Map.of(SystemFunctions.DATABASE_NAME, OWNER_OID, SCHEMA_OWNER, SCHEMA_OWNER_OID));
-    oids.putIfAbsent(catalog.getContext().getUserName(), SESSION_USER_OID);
-    return oids;
-  }
-
-  static void addRoles(SystemCatalog catalog, Rows rows) {
-    listRoles(catalog)
-        .forEach(
-            (name, oid) -> {
-              Rows.Row row =
-                  rows.addRow()
-                      .set("oid", oid)
-                      .set("rolname", name)
-                      .set("rolconnlimit", -1)
-                      .set("rolpassword", "********");
-              row.set(
-                  "rolsuper",
-                  name.equals(catalog.getContext().getUserName())
-                      ? "on".equals(catalog.getContext().getSetting("is_superuser"))
-                      : oid == OWNER_OID);
-              row.set(
-                  "rolreplication",
-                  name.equals(catalog.getContext().getUserName())
-                      && catalog.getContext().canReplicate());
-              row.set("rolinherit", true).set("rolcanlogin", oid != SCHEMA_OWNER_OID);
-              List.of("rolcreaterole", "rolcreatedb", "rolbypassrls")
-                  .forEach(column -> row.set(column, false));
-            });
-  }
-
   static void addSchemas(SystemCatalog catalog, Rows rows) {
     listSchemas(catalog)
         .forEach(
             (name, oid) -> {
-              Rows.Row row =
-                  rows.addRow().set("oid", oid).set("nspname", name).set("nspowner", OWNER_OID);
-              if (oid == Schema.INITIAL.getOid()) {
-                row.set("nspowner", SCHEMA_OWNER_OID)
-                    .set(
-                        "nspacl",
-                        List.of(SCHEMA_OWNER + "=UC/" + SCHEMA_OWNER, "=U/" + SCHEMA_OWNER));
-              }
+              Acl acl = catalog.getSchemaAcl(name);
+              rows.addRow()
+                  .set("oid", oid)
+                  .set("nspname", name)
+                  .set("nspowner", AccessRows.getRoleOid(catalog, acl.owner()))
+                  // pg_dump would print these privileges, because pg_init_privs does not repeat
+                  // them.
+                  .set(
+                      "nspacl",
+                      QualifiedName.isSystemSchema(name) ? null : AccessRows.formatAcl(acl));
             });
   }
 
-  static void addDatabase(Rows rows) {
+  static void addDatabase(SystemCatalog catalog, Rows rows) {
     rows.addRow()
+        .set("datacl", AccessRows.formatAcl(catalog.getAcl(Securable.DATABASE)))
         .set("oid", DATABASE_OID)
         .set("datname", SystemFunctions.DATABASE_NAME)
         .set("datdba", OWNER_OID)

@@ -29,13 +29,13 @@ final class StatisticsRows {
 
   private StatisticsRows() {}
 
-  /** Only an administrator sees the texts of other users. */
+  /** A text is shown only to those who can monitor its user. */
   static void addStatements(SystemCatalog catalog, Rows rows) {
-    boolean isAdmin = "on".equals(catalog.getContext().getSetting("is_superuser"));
-    Map<String, Long> roleOids = ServerRows.listRoles(catalog);
+
+    Map<String, Long> roleOids = AccessRows.listRoleOids(catalog);
     for (StatementTotals totals : catalog.getContext().getClusterSessions().collectStatements()) {
       catalog.reserveMemory(BYTES_PER_STATEMENT + (long) Character.BYTES * totals.query().length());
-      boolean isVisible = isAdmin || totals.userName().equals(catalog.getContext().getUserName());
+      boolean isVisible = catalog.getCurrentPrincipal().canMonitor(totals.userName());
       rows.addRow()
           .set("userid", roleOids.get(totals.userName()))
           .set("usename", totals.userName())

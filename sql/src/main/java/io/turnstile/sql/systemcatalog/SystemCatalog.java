@@ -2,8 +2,14 @@ package io.turnstile.sql.systemcatalog;
 
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.ResultColumn;
+import io.turnstile.sql.access.Acl;
+import io.turnstile.sql.access.Principal;
+import io.turnstile.sql.access.Privilege;
+import io.turnstile.sql.access.PrivilegeChecker;
+import io.turnstile.sql.access.Securable;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
+import io.turnstile.sql.catalog.EnumDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.NameResolver;
 import io.turnstile.sql.catalog.ObjectIds;
@@ -29,6 +35,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -279,8 +286,12 @@ public final class SystemCatalog {
 
   /** Returns an OID for a part that no other table refers to. It is unique within the statement. */
   long deriveOid(SchemaObject owner, String partKind, String partName) {
+    return deriveOid(ObjectIds.getPartKey(owner, partKind, partName));
+  }
+
+  long deriveOid(String partKey) {
     return unindexedOids.computeIfAbsent(
-        ObjectIds.getPartKey(owner, partKind, partName),
+        partKey,
         key -> {
           long oid = ObjectIds.hashPartKey(key);
           while (!usedUnindexedOids.add(oid)) {
@@ -313,7 +324,53 @@ public final class SystemCatalog {
   }
 
   NameResolver createResolver() {
-    return new NameResolver(createStoredCatalog(), getContext().getSearchPath());
+    return frame
+        .createAuthorizer()
+        .createResolver(createStoredCatalog(), getContext().getSearchPath());
+  }
+
+  /** Returns the roles and privileges of the statement's snapshot. */
+  PrivilegeChecker getChecker() {
+    return getCachedValue(
+        "checker",
+        () ->
+            frame
+                .getServices()
+                .access()
+                .createChecker(stored.getReader(), getContext().getIdentity()));
+  }
+
+  /** Returns the current user after all revocations that the node has applied. */
+  Principal getCurrentPrincipal() {
+    return getCachedValue(
+        "principal",
+        () ->
+            frame
+                .getServices()
+                .access()
+                .readLocally(getContext().getIdentity(), PrivilegeChecker::getPrincipal));
+  }
+
+  Acl getAcl(Securable object) {
+    return getCachedValue("ACL " + object.id(), () -> Acl.read(stored.getReader(), object));
+  }
+
+  Acl getSchemaAcl(String name) {
+    return QualifiedName.isSystemSchema(name)
+        ? AccessFunctions.createSystemAcl(Securable.Kind.SCHEMA, List.of(Privilege.USAGE))
+        : getCachedValue(
+            "schema ACL " + name,
+            () -> getAcl(Securable.of(Schemas.getSchema(stored.getReader(), name))));
+  }
+
+  Optional<String> findSchemaName(long oid) {
+    return Optional.ofNullable(
+        getCachedValue(
+                "schema names",
+                () ->
+                    ServerRows.listSchemas(this).entrySet().stream()
+                        .collect(Collectors.toMap(Map.Entry::getValue, Map.Entry::getKey)))
+            .get(oid));
   }
 
   Optional<RelationEntry> findRelation(long oid) {
@@ -367,6 +424,13 @@ public final class SystemCatalog {
         .flatMap(objects -> objects.getTypes().stream())
         .filter(type -> type.getOid() == oid)
         .findAny();
+  }
+
+  /** Returns the enum that {@code type} is, or is an array of. */
+  Optional<EnumDefinition> findEnum(SqlType type) {
+    return type.getOid() < SqlType.FIRST_USER_OID
+        ? Optional.empty()
+        : findObjects(type.getOid()).flatMap(objects -> objects.getEnums().stream().findAny());
   }
 
   List<Schema> listSchemas() {

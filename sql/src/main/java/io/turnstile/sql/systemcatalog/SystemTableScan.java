@@ -68,7 +68,7 @@ public record SystemTableScan(
   static void addObjectRows(String tableName, SystemCatalog catalog, ObjectSet objects, Rows rows) {
     switch (tableName) {
       case "pg_class" -> RelationRows.addRelations(catalog, objects, rows);
-      case "pg_attribute" -> RelationRows.addAttributes(objects, rows);
+      case "pg_attribute" -> RelationRows.addAttributes(catalog, objects, rows);
       case "pg_attrdef" -> RelationRows.addDefaults(catalog, objects, rows);
       case "pg_index" -> RelationRows.addIndexes(objects, rows);
       case "pg_sequence" -> RelationRows.addSequences(objects, rows);
@@ -91,8 +91,12 @@ public record SystemTableScan(
       case "pg_opclass" -> TypeRows.addOperatorClasses(rows);
       case "pg_description" -> Descriptions.addRows(Descriptions.getSchemaComments(catalog), rows);
       case "pg_namespace" -> ServerRows.addSchemas(catalog, rows);
-      case "pg_database" -> ServerRows.addDatabase(rows);
-      case "pg_roles" -> ServerRows.addRoles(catalog, rows);
+      case "pg_database" -> ServerRows.addDatabase(catalog, rows);
+      case "pg_roles" -> AccessRows.addRoles(catalog, rows);
+      case "pg_authid" -> AccessRows.addCredentials(catalog, rows);
+      case "pg_auth_members" -> AccessRows.addMemberships(catalog, rows);
+      case "pg_db_role_setting" -> AccessRows.addSettings(catalog, rows);
+      case "pg_default_acl" -> AccessRows.addDefaultAcls(catalog, rows);
       case "pg_settings" -> ServerRows.addSettings(catalog, rows);
       case "pg_stat_activity" -> ActivityRows.addSessions(catalog, rows);
       case "pg_stat_statements" -> StatisticsRows.addStatements(catalog, rows);

@@ -55,6 +55,7 @@ final class TypeRows {
               ? "e"
               : type == SqlType.VOID || type == SqlType.UNKNOWN ? "p" : "b";
       addType(rows, type.getOid(), type.getCatalogName(), catalog.getSchemaOid(getSchemaName(type)))
+          .set("typowner", AccessRows.getOwnerOid(catalog, catalog.findEnum(type).orElse(null)))
           .set("typlen", type.getSizeBytes())
           .set("typbyval", isPassedByValue(type))
           .set("typtype", kind)
@@ -78,6 +79,7 @@ final class TypeRows {
                 catalog.getRowTypeOid(relation),
                 relation.name().name(),
                 catalog.getSchemaOid(relation.getSchemaName()))
+            .set("typowner", AccessRows.getOwnerOid(catalog, relation.owner()))
             .set("typlen", -1)
             .set("typtype", "c")
             .set("typcategory", "C")
@@ -94,7 +96,6 @@ final class TypeRows {
         .set("oid", oid)
         .set("typname", name)
         .set("typnamespace", schemaOid)
-        .set("typowner", ServerRows.OWNER_OID)
         .set("typisdefined", true)
         .set("typdelim", ",")
         .set("typtypmod", TypeModifiers.NONE);

@@ -32,7 +32,7 @@ SELECT n.nspname AS schemaname, c.relname AS sequencename,
   pg_get_userbyid(c.relowner) AS sequenceowner, s.seqtypid::regtype AS data_type,
   s.seqstart AS start_value, s.seqmin AS min_value, s.seqmax AS max_value,
   s.seqincrement AS increment_by, s.seqcycle AS cycle, s.seqcache AS cache_size,
-  pg_sequence_last_value(c.oid) AS last_value
+  CASE WHEN has_sequence_privilege(c.oid, 'SELECT,USAGE') THEN pg_sequence_last_value(c.oid) END AS last_value
 FROM pg_sequence s JOIN pg_class c ON c.oid = s.seqrelid JOIN pg_namespace n ON n.oid = c.relnamespace;
 
 pg_catalog.pg_user
@@ -54,6 +54,20 @@ SELECT current_database() AS table_catalog, n.nspname AS table_schema, c.relname
   'NO'::varchar(3) AS is_typed
 FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 WHERE c.relkind IN ('r', 'v');
+
+information_schema.table_privileges
+SELECT pg_get_userbyid(p.grantor) AS grantor,
+  CASE p.grantee WHEN 0 THEN 'PUBLIC'::name ELSE pg_get_userbyid(p.grantee) END AS grantee,
+  current_database() AS table_catalog, n.nspname AS table_schema, c.relname AS table_name,
+  p.privilege_type::varchar AS privilege_type,
+  (CASE WHEN p.is_grantable OR pg_has_role(p.grantee, c.relowner, 'USAGE') THEN 'YES' ELSE 'NO' END)::varchar(3) AS is_grantable,
+  (CASE p.privilege_type WHEN 'SELECT' THEN 'YES' ELSE 'NO' END)::varchar(3) AS with_hierarchy
+FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace, aclexplode(coalesce(c.relacl, acldefault('r', c.relowner))) p
+WHERE c.relkind IN ('r', 'v') AND (p.grantee = 0 OR pg_has_role(p.grantor, 'USAGE') OR pg_has_role(p.grantee, 'USAGE'));
+
+information_schema.role_table_grants
+SELECT * FROM information_schema.table_privileges
+WHERE pg_has_role(grantor, 'USAGE') OR grantee <> 'PUBLIC';
 
 information_schema.views
 SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name,

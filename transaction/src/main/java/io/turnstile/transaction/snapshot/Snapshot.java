@@ -6,6 +6,7 @@ import io.turnstile.sequencer.protocol.KeyHashes;
 import io.turnstile.sequencer.protocol.Outcome.ForwardedValue;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ReadView;
+import io.turnstile.transaction.SharedKey;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.attempt.VersionedWrites;
 import io.turnstile.transaction.dispute.DisputeTracker;
@@ -22,11 +23,30 @@ import org.jspecify.annotations.Nullable;
  * client's own commits, or forwarded values. Reads block on the disk.
  */
 public final class Snapshot implements AutoCloseable {
-  /** Shares one decoded directory among a node's snapshots at the newest position. Thread-safe. */
+  /**
+   * Shares the decoded directory and {@link SharedKey} among a node's snapshots at the newest
+   * position. Thread-safe.
+   */
   static final class DirectoryCache {
     private record Entry(long position, StageDirectory directory) {}
 
+    @SuppressWarnings("ArrayRecordComponent")
+    private record SharedValue(long position, byte @Nullable [] value) {}
+
     private volatile Entry entry = new Entry(-1, StageDirectory.EMPTY);
+    private volatile SharedValue sharedValue = new SharedValue(-1, null);
+
+    private byte @Nullable [] readSharedValue(ServingView view, long position) {
+      SharedValue cached = sharedValue;
+      if (cached.position() == position) {
+        return cached.value();
+      }
+      byte[] value = view.get(SharedKey.KEY);
+      if (position > cached.position()) {
+        sharedValue = new SharedValue(position, value);
+      }
+      return value;
+    }
 
     private StageDirectory readDirectory(ServingView view, long position) {
       Entry cached = entry;
@@ -122,6 +142,7 @@ public final class Snapshot implements AutoCloseable {
     return hasForwardedValues() && getDirectory().stages().isEmpty() ? forwardedValues : List.of();
   }
 
+  @SuppressWarnings("ReferenceEquality")
   public byte @Nullable [] get(byte[] key) {
     if (!getAssumedValues().isEmpty()) {
       long keyHash = KeyHashes.hashKey(key);
@@ -148,7 +169,7 @@ public final class Snapshot implements AutoCloseable {
         }
       }
     }
-    return view.get(key);
+    return key == SharedKey.KEY ? directoryCache.readSharedValue(view, position) : view.get(key);
   }
 
   public KeyValueIterator scan(KeyRange range, boolean isReverse) {

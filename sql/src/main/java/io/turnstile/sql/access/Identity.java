@@ -1,0 +1,31 @@
+package io.turnstile.sql.access;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who a session is.
+ *
+ * @param sessionUser differs from the login after {@code SET SESSION AUTHORIZATION}
+ * @param currentUser differs from {@code sessionUser} after {@code SET ROLE}; its privileges apply
+ */
+public record Identity(Login login, String sessionUser, String currentUser) {
+  /** The user that has authenticated. */
+  public sealed interface Login {
+    String name();
+  }
+
+  /** A user of the users file, or any other than a stored role under {@code --insecure}. */
+  public record FileLogin(String name, FileRole role) implements Login {}
+
+  /** A stored role. {@code oid} distinguishes it from a later one of that name. */
+  public record RoleLogin(String name, long oid) implements Login {}
+
+  public static Identity ofLogin(Login login) {
+    return new Identity(login, login.name(), login.name());
+  }
+
+  /** Returns null unless the users file alone decides what the session may do now. */
+  public @Nullable FileRole findFileRole() {
+    return login instanceof FileLogin user && currentUser.equals(user.name) ? user.role : null;
+  }
+}
