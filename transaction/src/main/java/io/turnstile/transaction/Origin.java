@@ -409,6 +409,7 @@ public final class Origin implements TransactionManager {
   private void checkTimeouts() {
     long nowNanos = context.getNowNanos();
     openTransactions.values().forEach(open -> open.checkTimeouts(nowNanos));
+    getServices().snapshots().releaseAppliedCommits();
     if (getServices().client().isLinkCongested()) {
       congestionListener.run();
     }

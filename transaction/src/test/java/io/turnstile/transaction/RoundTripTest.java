@@ -44,6 +44,19 @@ final class RoundTripTest {
   }
 
   @Test
+  void idleClientRetainsItsCommitOnlyUntilItIsApplied() {
+    node.isTailPaused = true;
+    commitOwnWrite(transaction -> transaction.put(FIRST_KEY, encodeValue(1)));
+    simulation.runFor(Duration.ofSeconds(1));
+    long position = history.commits().getState(0).commits().getFirst().position();
+
+    node.resumeTail();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(history.commits().getState(0))
+        .isEqualTo(new OwnCommits.State(0, position, List.of()));
+  }
+
+  @Test
   void ownCommitHidesNoWriteOfAnotherClient() {
     node.isTailPaused = true;
     cluster.commitPut(2, SECOND_KEY, 1);

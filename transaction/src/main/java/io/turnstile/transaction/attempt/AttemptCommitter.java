@@ -153,12 +153,10 @@ final class AttemptCommitter {
                 return resubmitWrites();
               }
               attempt
-                  .history()
-                  .commits()
-                  .add(
-                      attempt.services().snapshots().getRecoveryCount(),
-                      position.getAsLong(),
-                      plan.getMutations());
+                  .services()
+                  .snapshots()
+                  .addOwnCommit(
+                      attempt.history().commits(), position.getAsLong(), plan.getMutations());
               return CompletableFuture.completedFuture(position.getAsLong());
             });
   }

@@ -66,4 +66,20 @@ public final class OwnCommits {
     }
     state = new State(recoveryCount, requiredPosition, commits);
   }
+
+  /** Leaves the commits through {@code position} to the snapshot. */
+  synchronized void releaseThrough(long recoveryCount, long position) {
+    List<Commit> commits = state.commits();
+    int count = 0;
+    while (count < commits.size() && commits.get(count).position() <= position) {
+      count++;
+    }
+    if (count > 0 && state.recoveryCount() == recoveryCount) {
+      state =
+          new State(
+              recoveryCount,
+              Math.max(state.requiredPosition(), commits.get(count - 1).position()),
+              List.copyOf(commits.subList(count, commits.size())));
+    }
+  }
 }

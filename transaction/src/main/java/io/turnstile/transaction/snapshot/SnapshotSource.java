@@ -1,9 +1,13 @@
 package io.turnstile.transaction.snapshot;
 
+import io.turnstile.log.Mutation;
 import io.turnstile.storage.ReadView;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.dispute.DisputeTracker;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Hands out the snapshots of one history of the log. A forced recovery can discard committed
@@ -11,12 +15,15 @@ import java.util.concurrent.CompletableFuture;
  * one of its snapshots or positions. See journal/reported-outcomes.md. Thread-safe.
  */
 public final class SnapshotSource {
+  private record RetainedCommit(OwnCommits owner, long position) {}
+
   private final ReadGate gate;
   private final long recoveryCount;
   private final CompletableFuture<Void> historyReached;
   private final Snapshot.DirectoryCache directoryCache = new Snapshot.DirectoryCache();
   private final ScanPageCache scanPages = new ScanPageCache();
   private final DisputeTracker disputes;
+  private final Queue<RetainedCommit> retainedCommits = new ConcurrentLinkedQueue<>();
   private volatile boolean isEnded;
 
   /** {@code historyReached} completes once the store is known to follow this history. */
@@ -63,6 +70,23 @@ public final class SnapshotSource {
       return CompletableFuture.failedFuture(createRecoveryConflict());
     }
     return view.thenApply(this::createSnapshot);
+  }
+
+  /** Adds a commit to {@code owner}, until {@link #releaseAppliedCommits} finds it applied. */
+  public void addOwnCommit(OwnCommits owner, long position, List<Mutation> mutations) {
+    owner.add(recoveryCount, position, mutations);
+    retainedCommits.add(new RetainedCommit(owner, position));
+  }
+
+  /**
+   * Keeps the collector from copying the last writes of thousands of idle clients. One thread calls
+   * it.
+   */
+  public void releaseAppliedCommits() {
+    long appliedPosition = gate.getServedPosition();
+    while (!retainedCommits.isEmpty() && retainedCommits.element().position <= appliedPosition) {
+      retainedCommits.remove().owner.releaseThrough(recoveryCount, appliedPosition);
+    }
   }
 
   /** Takes ownership of {@code view}, which is of this history. */
