@@ -21,6 +21,8 @@ public final class JvmOptions {
   /** The lowest address that the JVM accepts. It puts the heap exactly at an explicit one. */
   private static final long HEAP_ADDRESS = 2L << 30;
 
+  private static final long MIN_YOUNG_BYTES = 512L << 20;
+
   private JvmOptions() {}
 
   public static void main(String[] arguments) {
@@ -73,6 +75,12 @@ public final class JvmOptions {
     options.add("-XX:MaxGCPauseMillis=10");
     // What survives one young collection is cached log, which would otherwise be copied 15 times.
     options.add("-XX:MaxTenuringThreshold=1");
+    // Each connection adds to a young pause at most once, so a smaller young generation hardly
+    // shortens the pauses of many connections, and makes them frequent. G1's own minimum is 5%.
+    // See journal/request-cost.md.
+    if (heapBytes >= 1L << 30 && heapBytes / 20 < MIN_YOUNG_BYTES) {
+      options.add(formatOption("-XX:NewSize=", Math.min(heapBytes / 4, MIN_YOUNG_BYTES)));
+    }
     // Batches of about 1 MiB must stay below half a region, or each would occupy whole regions.
     if (heapBytes < 8L << 30) {
       options.add("-XX:G1HeapRegionSize=4m");
