@@ -33,6 +33,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 
 - [The commit path on one loop](commit-path.md)
 - [The CPU time of the peer and log threads](peer-threads.md)
+- [Where a transaction's CPU time goes](request-cost.md)
 - [Origins that count the majority](origin-quorum.md)
 - [The protocol between origins and the sequencer](commit-protocol.md)
 - [The round trips and waits of a transaction](round-trips.md)

@@ -54,7 +54,7 @@ Twelve nodes, with the variants switched every 1.6 s inside one run for each loa
 | Both twice as long | 923 | 3.5 | 699 | 42,500 | 492 |
 | Both three times as long | 901 | 4.0 | 521 | 42,700 | 478 |
 
-Doubling both saves about 16% at 14,000 txn/s for 0.3 ms, and nothing at the peak. A few closed-loop clients have not been measured with it yet.
+Doubling both saves about 16% at 14,000 txn/s for 0.3 ms, and nothing at the peak. It would halve the rate of a few closed-loop clients, so the intervals now [follow the think time](request-cost.md#pacing-by-think-time).
 With the sockets on their own thread, the sequencer's thread took 10.4 us instead of 13.3 in the closed loop.
 
 ## What is left

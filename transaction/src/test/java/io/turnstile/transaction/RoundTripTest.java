@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.log.LogPosition;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionException.Reason;
+import io.turnstile.transaction.snapshot.OwnCommits;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
