@@ -30,7 +30,8 @@ public interface TransactionWrites {
   /**
    * Excludes the first 4,096 keys that {@link Transaction#get} reads in {@code relationId} from
    * staging. The commit validates them, so they conflict with committed writes only, and not with
-   * open stages. Replaces the argument of an earlier call.
+   * open stages. Its writes there are locked before anything is staged. Replaces the argument of an
+   * earlier call.
    */
   default void retainPointReads(long relationId) {}
 

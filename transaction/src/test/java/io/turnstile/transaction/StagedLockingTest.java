@@ -230,30 +230,22 @@ final class StagedLockingTest {
     cluster.simulation.await(second.commit());
   }
 
-  /** Relation 1 stands for the catalog. The fourth attempt should either wait or commit. */
+  /** Relation 1 stands for the catalog. */
   @Test
-  void fourthAttemptDoesNotLoseToAStageInAnUnlockableRelation() {
-    Transaction migration = stageRows();
+  void stagedWritersOfADefinitionQueue() {
+    Transaction migration = cluster.beginStrict(1);
+    migration.retainPointReads(1);
+    writeRows(migration, ROW_COUNT);
     cluster.simulation.runFor(WAIT_DURATION);
-    var history = ClientHistory.create(relationId -> relationId != 1);
-    boolean[] hasAttemptFailed = new boolean[4];
+    Transaction later = cluster.beginStrict(2, ClientHistory.create(relationId -> relationId != 1));
+    later.retainPointReads(1);
+    later.put(createKey(1, LISTED_ROW), new byte[1500]);
+    later.put(createKey(2, 0), encodeValue(2));
 
-    for (int i = 0; i < hasAttemptFailed.length; i++) {
-      try (Transaction attempt = cluster.beginStrict(2, history)) {
-        cluster.simulation.await(attempt.lockLostAccesses());
-        attempt.put(createKey(1, LISTED_ROW), new byte[1500]);
-        attempt.put(createKey(2, 0), encodeValue(2));
-        CompletableFuture<?> commit = attempt.commit();
-        cluster.simulation.runFor(WAIT_DURATION);
-        hasAttemptFailed[i] = commit.isCompletedExceptionally();
-        if (hasAttemptFailed[i]) {
-          cluster.assertFails(commit, Reason.CONFLICT);
-        }
-      }
-    }
+    CompletableFuture<?> commit = startBlockedCommit(later);
 
     cluster.simulation.await(migration.commit());
-    KnownIssue.expectFailure(() -> assertThat(hasAttemptFailed).contains(false));
+    cluster.simulation.await(commit);
   }
 
   private static void scanRow(Transaction reader, int row) {

@@ -100,7 +100,7 @@ final class AttemptCommitter {
   private CompletableFuture<Long> commitWrites() {
     attempt.checkReadSetIsComplete();
     return writes.hasStages() || shouldStageForCommit()
-        ? refresher.refresh(0).thenCompose(_ -> stageAndSubmitWrites())
+        ? locks.prepareStaging().thenCompose(_ -> stageAndSubmitWrites())
         : submitWrites(!refresher.isSnapshotStrict());
   }
 

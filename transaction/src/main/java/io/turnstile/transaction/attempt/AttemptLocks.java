@@ -177,6 +177,21 @@ final class AttemptLocks {
     return remote.lockRelations(relationIds);
   }
 
+  /**
+   * Precedes staging, which needs a snapshot that is not provisional. The later of two overlapping
+   * stages loses, and no retry can lock the retained relation, so its writers queue instead.
+   */
+  CompletableFuture<Void> prepareStaging() {
+    List<byte[]> keys =
+        attempt.reads().findRetainedRelationId().stream()
+            .boxed()
+            .flatMap(attempt.writes()::findWrittenKeys)
+            .limit(Transaction.MAX_WRITE_LOCK_KEY_COUNT)
+            .toList();
+    return (keys.isEmpty() ? TRUE : lockKeys(sortKeys(keys), true, LockKind.WRITE))
+        .thenCompose(isCurrent -> refresher.refresh(isCurrent ? 0 : remote.getRequiredPosition()));
+  }
+
   /** See {@link Transaction#lockLostAccesses}. */
   CompletableFuture<Void> lockLostAccesses(long statementId) {
     LostAttempts lost = contention.recognizeRetry(statementId).orElse(null);

@@ -166,9 +166,8 @@ public final class OriginTransaction implements Transaction {
     attempt.contention().recordStaging(statementId);
     return runWhileActive(
         () ->
-            // A provisional snapshot is valid only for a direct commit.
-            refresher
-                .refresh(0)
+            locks
+                .prepareStaging()
                 .thenCompose(_ -> writes.getLastFlush())
                 .thenAcceptAsync(
                     _ ->

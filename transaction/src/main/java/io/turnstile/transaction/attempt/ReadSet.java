@@ -486,6 +486,10 @@ public final class ReadSet {
     retainedRelationId = OptionalLong.of(relationId);
   }
 
+  OptionalLong findRetainedRelationId() {
+    return retainedRelationId;
+  }
+
   private boolean isRetainable(Read read) {
     return read instanceof PointRead point
         && retainedRelationId.isPresent()

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -166,6 +167,10 @@ public final class VersionedWrites {
   boolean hasWriteIn(KeyRange range) {
     byte[] key = newestWrites.ceilingKey(range.start());
     return key != null && range.contains(key);
+  }
+
+  Set<byte[]> getWrittenKeys(KeyRange range) {
+    return newestWrites.subMap(range.start(), range.end()).keySet();
   }
 
   List<byte[]> getFirstWrittenKeys(int count) {

@@ -254,6 +254,12 @@ final class WriteSet implements AutoCloseable {
     return getTopBuffer().getFirstWrittenKeys(count);
   }
 
+  /** Returns the buffered keys in {@code relationId}. */
+  Stream<byte[]> findWrittenKeys(long relationId) {
+    KeyRange range = Keys.getRelationRange(relationId);
+    return layers.stream().flatMap(layer -> layer.buffer().getWrittenKeys(range).stream());
+  }
+
   DeletedRanges getDeletedRanges() {
     return deletedRanges;
   }
