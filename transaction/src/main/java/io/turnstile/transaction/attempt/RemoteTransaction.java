@@ -229,7 +229,7 @@ public final class RemoteTransaction {
 
   /** Locks those of {@code keys} that are free, without a reply. False if it has no other lock. */
   boolean tryLockWithoutReply(List<byte[]> keys) {
-    if (getKeyLockCount() == 0 || hasYielded) {
+    if ((getKeyLockCount() == 0 && lockedRanges.isEmpty()) || hasYielded) {
       return false;
     }
     KeyHashes hashes =
