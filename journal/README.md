@@ -40,6 +40,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [The latency of a strict read](strict-reads.md)
 - [Read indexes through the relay tree](read-index-tree.md)
 - [One contention policy](contention.md)
+- [A retry locks what its failed attempts accessed](retry-locks.md)
 - [Hot rows](hot-rows.md)
 - [Writers that wait for a faulty node or a long refresh](blocked-writers.md)
 - [Bulk writes](bulk-writes.md)

@@ -17,3 +17,5 @@ For [the same reason](bug-savepoint-retry-deadlocks-without-end.md), a block's s
 It also applies to a statement that failed with `55P03`, where PostgreSQL can commit. Discarding those reads was rejected, because the error tells the client that a row matched its condition.
 
 **Test.** `LockingTest.deadlockKeepsTheLocksBeforeASavepoint` and `ContentionTest.blockCommitsAfterADeadlockInASavepoint`. Expected failure: `LockingTest.deadlockBesideATableLockKeepsTheLocksBeforeASavepoint`.
+
+**Later.** [The locks of a retry](retry-locks.md#one-rule-for-cycles) fixed what remained, and its expected failures are ordinary tests now.

@@ -26,3 +26,5 @@ A block in key order can get `40P01` beside that pipeline, or beside a commit th
 
 **Test.** In `LockingTest`: `batchLocksAllEarlierRowsBesideALargeBlock`, `pipelineLocksAllRowsBeforeItsResultsBesideALargeBlock`, `retriedBatchWhoseLocksWereOmittedIsTheDeadlockVictim` and `pipelineThatHasSentResultsIsNotThePreferredDeadlockVictim`.
 Expected failures: `pipelineLocksAllRowsWithoutCapacityForOptionalLocks` and `blockInKeyOrderSucceedsWithoutCapacityForOptionalLocks`.
+
+**Later.** [The locks of a retry](retry-locks.md#one-rule-for-cycles) fixed what remained, and its expected failures are ordinary tests now.

@@ -1,6 +1,6 @@
 # An update of a parent row can wait for a commit with many foreign key checks
 
-Found by reading, and shown in simulation and with a real node. An independent tester (a model) found the case with one parent. Still open.
+Found by reading, and shown in simulation and with a real node. An independent tester (a model) found the case with one parent.
 
 **How it shows.** A block inserted children of 100,000 parents, while another session kept updating one parent. The `COMMIT` took 2.3 s, and one update waited for 0.6 s. Nothing was aborted.
 Beside a staged statement with 300,000 parents, the slowest update took 14 ms, because markers replace staged reads.
@@ -16,3 +16,5 @@ With over 4,096 unstaged existence reads, that [includes a comparison of all its
 A sequencer that tells deletions from updates needs another kind of read in the protocol, the conflict window, its watches and the protections. A mistake there would store orphans, whereas this bug costs a bounded wait.
 
 **Test.** `SlowRefreshTest.updatesOfAParentRowAwaitNoComparisonOfManyExistenceReads` and `updatesOfTheOnlyParentRowAwaitNoUnstagedLoad`, both expected failures.
+
+**Later.** [The locks of a retry](retry-locks.md#one-rule-for-cycles) fixed what remained, and its expected failures are ordinary tests now.

@@ -20,3 +20,5 @@ They retried for the 8 s that the block stayed open, and an update of the parent
 A fix needs a wait for another transaction's stage that takes part in deadlock detection. That was not attempted.
 
 **Test.** `StagedSchemaChangeTest`. `StagedLockingTest.fourthAttemptDoesNotLoseToAStageInAnUnlockableRelation` is an expected failure for what remains.
+
+**Later.** [The locks of a retry](retry-locks.md#one-rule-for-cycles) fixed what remained, and its expected failures are ordinary tests now.

@@ -1,5 +1,7 @@
 # One contention policy
 
+The escalation after three losses was [later replaced](retry-locks.md).
+
 ## Problem
 
 Contention had eight rules and three counters (refused submissions, failed commits, failed staged attempts), in three layers. None
