@@ -9,9 +9,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,17 +23,21 @@ import java.util.stream.Stream;
  *
  * <p>The roots are the voters other than the sequencer. Below them come the serving nodes, oldest
  * first, and below those the nodes that do not serve, of which only two subscribe to existing
- * nodes. Each level is three times as wide as the one above. A node takes the next parent on a hash
- * ring that has fewer than four children, so one change of membership moves few subscriptions.
- * Nodes that are down or leaving are left out.
+ * nodes. Each level adds two network hops to a strict read, so a level of serving nodes is seven
+ * times as wide as the one above. Joiners need their links for the copy, and their levels grow by
+ * three. A node takes the next parent on a hash ring that has spare capacity, so one change of
+ * membership moves few subscriptions. Nodes that are down or leaving are left out.
  *
  * <p>Each zone has its own subtree, below its own roots. In a zone without one, only the oldest
  * node, the zone's <em>head</em>, subscribes to another zone.
  */
 final class RelayTree {
-  static final int MAX_CHILD_COUNT = 4;
+  private static final int SERVING_LEVEL_GROWTH = 7;
+  private static final int JOINER_LEVEL_GROWTH = 3;
 
-  private static final int LEVEL_GROWTH = 3;
+  /** One more than the mean of a full level, which keeps displacements from cascading. */
+  static final int MAX_CHILD_COUNT = SERVING_LEVEL_GROWTH + 1;
+
   private static final int FIRST_JOINER_LEVEL_WIDTH = 2;
   private static final int ALTERNATIVE_COUNT = 2;
 
@@ -47,12 +53,17 @@ final class RelayTree {
   private final Membership membership;
   private final int nodeId;
   private final String zone;
+  private final boolean isJoiner;
+  private final int levelGrowth;
   private final Set<Member> preferred = new LinkedHashSet<>();
 
   private RelayTree(Membership membership, int nodeId) {
     this.membership = membership;
     this.nodeId = nodeId;
-    zone = membership.findMember(nodeId).map(Member::getZone).orElse("");
+    Optional<Member> self = membership.findMember(nodeId);
+    zone = self.map(Member::getZone).orElse("");
+    isJoiner = self.map(member -> !hasData(member) && !member.isVoter()).orElse(true);
+    levelGrowth = isJoiner ? JOINER_LEVEL_GROWTH : SERVING_LEVEL_GROWTH;
   }
 
   /** A node that is not in the view counts as the newest joiner. */
@@ -61,8 +72,6 @@ final class RelayTree {
   }
 
   private Candidates computeCandidates() {
-    Optional<Member> self = membership.findMember(nodeId);
-    boolean isJoiner = self.map(member -> !hasData(member) && !member.isVoter()).orElse(true);
     List<Member> voters =
         selectMembers(
             member -> member.isVoter() && !member.isDisplaced(),
@@ -83,7 +92,7 @@ final class RelayTree {
               member -> isInTree(member) && !hasData(member),
               Comparator.comparing(Member::incarnation));
       addJoinerAncestors(roots, serving, joiners);
-    } else if (!self.orElseThrow().isVoter()) {
+    } else if (!membership.findMember(nodeId).orElseThrow().isVoter()) {
       addServingAncestors(roots, serving);
     }
     voters.stream().filter(voter -> voter.nodeId() != nodeId).forEach(preferred::add);
@@ -115,7 +124,7 @@ final class RelayTree {
           selectLocal(joiners));
       addAlternatives(serving);
     } else {
-      addAncestors(localFeeders, FIRST_JOINER_LEVEL_WIDTH, 1, selectLocal(joiners));
+      addAncestors(localFeeders, FIRST_JOINER_LEVEL_WIDTH, 0, selectLocal(joiners));
       addAlternatives(selectLocal(serving));
     }
   }
@@ -145,57 +154,65 @@ final class RelayTree {
   }
 
   private void addAncestors(List<Member> top, List<Member> nodes) {
-    addAncestors(top, LEVEL_GROWTH * Math.max(1, top.size()), MAX_CHILD_COUNT, nodes);
+    addAncestors(top, levelGrowth * Math.max(1, top.size()), 1, nodes);
   }
 
   /**
    * Arranges {@code nodes} in levels below {@code top}, and adds this node's parent and
-   * alternatives.
+   * alternatives. The nodes of {@code top} can be in the commit quorum, so none of them has more
+   * than {@code topSpareChildCount} children above their mean.
    */
   private void addAncestors(
-      List<Member> top, int firstLevelWidth, int topChildCount, List<Member> nodes) {
+      List<Member> top, int firstLevelWidth, int topSpareChildCount, List<Member> nodes) {
     int index = 0;
     while (index < nodes.size() && nodes.get(index).nodeId() != nodeId) {
       index++;
     }
     List<Member> parents = top;
     int levelStart = 0;
-    for (int width = firstLevelWidth; index >= levelStart + width; width *= LEVEL_GROWTH) {
+    for (int width = firstLevelWidth; index >= levelStart + width; width *= levelGrowth) {
       parents = nodes.subList(levelStart, levelStart + width);
       levelStart += width;
     }
     List<Member> earlierSiblings = nodes.subList(levelStart, index);
     if (!parents.isEmpty()) {
-      int minChildCount = Math.ceilDiv(earlierSiblings.size() + 1, parents.size());
-      preferred.add(
-          assignParent(
-              parents,
-              earlierSiblings,
-              Math.max(minChildCount, levelStart == 0 ? topChildCount : MAX_CHILD_COUNT)));
+      IntUnaryOperator getMaxChildCount =
+          levelStart == 0
+              ? siblingCount -> Math.ceilDiv(siblingCount, top.size()) + topSpareChildCount
+              : _ -> levelGrowth + 1;
+      preferred.add(assignParent(parents, earlierSiblings, getMaxChildCount));
     }
     addAlternatives(parents);
     addAlternatives(earlierSiblings);
   }
 
-  /** Consistent hashing with bounded loads: earlier siblings choose first. */
+  /**
+   * Consistent hashing with bounded loads: earlier siblings choose first. {@code getMaxChildCount}
+   * takes the number of siblings so far, the choosing one included.
+   */
   private Member assignParent(
-      List<Member> parents, List<Member> earlierSiblings, int maxChildCount) {
+      List<Member> parents, List<Member> earlierSiblings, IntUnaryOperator getMaxChildCount) {
     NavigableMap<Long, Member> ring = new TreeMap<>();
     parents.forEach(parent -> ring.put(mixBits(parent.nodeId()), parent));
     Map<Long, Integer> childCounts = new HashMap<>();
-    for (Member sibling : earlierSiblings) {
-      long key = findSuccessor(ring, sibling.nodeId()).getKey();
-      if (childCounts.merge(key, 1, Integer::sum) == maxChildCount) {
-        ring.remove(key);
+    for (int index = 0; ; index++) {
+      int maxChildCount = getMaxChildCount.applyAsInt(index + 1);
+      boolean isSelf = index == earlierSiblings.size();
+      long key =
+          findSuccessor(ring, mixBits(-(isSelf ? nodeId : earlierSiblings.get(index).nodeId())));
+      while (childCounts.getOrDefault(key, 0) >= maxChildCount) {
+        key = findSuccessor(ring, key + 1);
       }
+      if (isSelf) {
+        return Objects.requireNonNull(ring.get(key));
+      }
+      childCounts.merge(key, 1, Integer::sum);
     }
-    return findSuccessor(ring, nodeId).getValue();
   }
 
-  private static Map.Entry<Long, Member> findSuccessor(
-      NavigableMap<Long, Member> ring, int childNodeId) {
-    var successor = ring.ceilingEntry(mixBits(-childNodeId));
-    return successor != null ? successor : ring.firstEntry();
+  private static long findSuccessor(NavigableMap<Long, Member> ring, long key) {
+    Long successor = ring.ceilingKey(key);
+    return successor != null ? successor : ring.firstKey();
   }
 
   private void addAlternatives(List<Member> members) {

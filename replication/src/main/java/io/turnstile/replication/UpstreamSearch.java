@@ -51,7 +51,7 @@ final class UpstreamSearch {
   /** How long a better candidate's answer is awaited. */
   private static final Duration STAGE_DELAY = Duration.ofMillis(50);
 
-  private static final int OVERLOAD_SUBSCRIBER_COUNT = 2 * RelayTree.MAX_CHILD_COUNT;
+  private static final int OVERLOAD_SUBSCRIBER_COUNT = RelayTree.MAX_CHILD_COUNT + 1;
 
   private final TailContext context;
   private final EventLoop eventLoop;

@@ -91,12 +91,17 @@ class RelayTreeTest {
               parents.entrySet().stream()
                   .filter(edge -> edge.getKey() > counts[0] && edge.getValue() <= counts[0]))
           .hasSizeLessThanOrEqualTo(2);
-      // 495 replicas fill 5 levels (12, 36, ...), and 500 joiners 6 more (2, 6, ...).
+      // 495 replicas fill 3 levels (28, 196, ...), and 500 joiners 6 more (2, 6, ...).
       for (int nodeId : parents.keySet()) {
         assertThat(Stream.iterate(nodeId, parents::containsKey, parents::get).limit(20))
-            .hasSizeLessThanOrEqualTo(11);
+            .hasSizeLessThanOrEqualTo(9);
       }
     }
+  }
+
+  @Test
+  void followersFeedAllReplicasOfThirtyTwoNodes() {
+    assertThat(findParents(createMembers(32, 0)).values()).containsOnly(2, 3, 4, 5);
   }
 
   @Test

@@ -19,7 +19,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -31,6 +33,7 @@ final class ReadIndexTreeTest {
   private static final double ROUND_TRIP_MILLIS = 2.5;
   private static final Duration LOAD_DURATION = Duration.ofMillis(500);
   private static final int WRITER_COUNT = 4;
+  private static final int SALE_NODE_COUNT = 12;
 
   enum ParentFault {
     KILLED,
@@ -43,6 +46,7 @@ final class ReadIndexTreeTest {
   private SimulatedCluster cluster;
   private final List<Long> indexLatenciesNanos = new ArrayList<>();
   private final List<Long> snapshotLatenciesNanos = new ArrayList<>();
+  private final Map<Integer, List<Long>> snapshotLatenciesNanosByDepth = new TreeMap<>();
   private long acknowledgedPosition;
   private int writeCount;
   private int startedReadCount;
@@ -87,7 +91,7 @@ final class ReadIndexTreeTest {
   @ParameterizedTest
   @EnumSource
   void faultyParentDelaysAReadIndexByOneTimeout(ParentFault fault) {
-    startCluster(24, SimulatedCluster.MIN_DIRECT_ROUND_BUDGET);
+    startCluster(36, SimulatedCluster.MIN_DIRECT_ROUND_BUDGET);
     SimulatedNode child =
         cluster.getNodes().stream().filter(node -> getDepth(node) == 2).findFirst().orElseThrow();
     SimulatedNode parent = getParent(child);
@@ -141,6 +145,46 @@ final class ReadIndexTreeTest {
       printRow("direct", Double.POSITIVE_INFINITY);
       printRow("relayed", SimulatedCluster.MIN_DIRECT_ROUND_BUDGET);
     }
+  }
+
+  /** Prints the table of journal/strict-read-latency.md. */
+  @Test
+  @EnabledIfSystemProperty(named = "saleNodeCounts", matches = ".+")
+  void printsLatenciesDuringSale() {
+    for (String nodeCount : System.getProperty("saleNodeCounts").split(",", -1)) {
+      startCluster(Integer.parseInt(nodeCount), ReadIndexRouting.DEFAULT_DIRECT_ROUND_BUDGET);
+      cluster.getLinks().setLatencyRange(1.2, 1.8);
+      runSale(cluster.getNodes(), Duration.ofMillis(200));
+      long voterCallCount = sumStatistic(OriginStatistics::getVoterCallCount);
+      long rootCallCount = countCallsToVotingParents();
+      runSale(cluster.getNodes(), LOAD_DURATION);
+      double seconds = LOAD_DURATION.toMillis() / 1e3;
+      System.out.printf(
+          Locale.ROOT,
+          "nodes=%s termCallsPerSecond=%.0f childCallsToVotersPerSecond=%.0f%n",
+          nodeCount,
+          (sumStatistic(OriginStatistics::getVoterCallCount) - voterCallCount) / seconds,
+          (countCallsToVotingParents() - rootCallCount) / seconds);
+      snapshotLatenciesNanosByDepth.forEach(
+          (depth, latenciesNanos) ->
+              System.out.printf(
+                  Locale.ROOT,
+                  "  depth=%d readCount=%d snapshotMillis=%.1f/%.1f%n",
+                  depth,
+                  latenciesNanos.size(),
+                  getMillis(latenciesNanos, 0.5),
+                  getMillis(latenciesNanos, 0.99)));
+      assertThat(staleIndexCount).isZero();
+    }
+  }
+
+  /** Adds open-loop writes on the first nodes, which count their majorities themselves. */
+  private void runSale(List<SimulatedNode> readingNodes, Duration duration) {
+    long endNanos = simulation.getNowNanos() + duration.toNanos();
+    cluster.getNodes().stream()
+        .limit(SALE_NODE_COUNT)
+        .forEach(node -> scheduleArrivals(() -> startWrite(node, 0), 0.5, endNanos));
+    runReads(readingNodes, 0.5, duration);
   }
 
   private void printRow(String design, double budget) {
@@ -222,27 +266,28 @@ final class ReadIndexTreeTest {
   private void runReads(List<SimulatedNode> nodes, double intervalMillis, Duration duration) {
     indexLatenciesNanos.clear();
     snapshotLatenciesNanos.clear();
+    snapshotLatenciesNanosByDepth.clear();
     startedReadCount = 0;
     long endNanos = simulation.getNowNanos() + duration.toNanos();
     for (int i = 0; i < WRITER_COUNT; i++) {
       startWrite(cluster.findLeader().orElseThrow(), endNanos);
     }
-    nodes.forEach(node -> scheduleRead(node, intervalMillis, endNanos));
+    nodes.forEach(node -> scheduleArrivals(() -> startRead(node), intervalMillis, endNanos));
     simulation.runFor(duration);
     var _ =
         simulation.pollUntil(
             () -> snapshotLatenciesNanos.size() == startedReadCount, Duration.ofSeconds(1));
   }
 
-  private void scheduleRead(SimulatedNode node, double intervalMillis, long endNanos) {
+  private void scheduleArrivals(Runnable action, double intervalMillis, long endNanos) {
     var _ =
         simulation.schedule(
             Duration.ofNanos(
                 (long) (1e6 * intervalMillis * simulation.getRandom().nextExponential())),
             () -> {
               if (simulation.getNowNanos() < endNanos) {
-                startRead(node);
-                scheduleRead(node, intervalMillis, endNanos);
+                action.run();
+                scheduleArrivals(action, intervalMillis, endNanos);
               }
             });
   }
@@ -252,6 +297,8 @@ final class ReadIndexTreeTest {
     long startNanos = simulation.getNowNanos();
     long requiredPosition = acknowledgedPosition;
     startedReadCount++;
+    List<Long> depthLatenciesNanos =
+        snapshotLatenciesNanosByDepth.computeIfAbsent(getDepth(node), _ -> new ArrayList<>());
     var _ =
         node.runCommand(
             core ->
@@ -267,6 +314,7 @@ final class ReadIndexTreeTest {
                     .thenAccept(
                         transaction -> {
                           snapshotLatenciesNanos.add(simulation.getNowNanos() - startNanos);
+                          depthLatenciesNanos.add(snapshotLatenciesNanos.getLast());
                           transaction.close();
                         }));
   }
