@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Open-loop strict reads on every node, beside writers. Latencies are in simulated time. */
 final class ReadIndexTreeTest {
@@ -86,6 +87,61 @@ final class ReadIndexTreeTest {
     runRelayedReadsWithUnevenLatency();
 
     assertThat(staleIndexCount).isPositive();
+  }
+
+  @Test
+  void followersAloneSupplyReadIndexesWhileOriginsCountMajorities() {
+    runSaleWithUnevenLatency();
+
+    assertThat(staleIndexCount).isZero();
+    assertThat(indexLatenciesNanos).hasSize(startedReadCount);
+  }
+
+  @Test
+  @WithDefect(Defect.READ_INDEX_OF_SLOWEST_FOLLOWER)
+  void detectsTheIndexOfTheSlowestFollower() {
+    runSaleWithUnevenLatency();
+
+    assertThat(staleIndexCount).isPositive();
+  }
+
+  @Test
+  void busyReplicasOfThirtyTwoNodesRarelyRelayDuringSale() {
+    startCluster(32, ReadIndexRouting.DEFAULT_DIRECT_ROUND_BUDGET);
+
+    runSale(cluster.getNodes(), 4, Duration.ofMillis(200));
+
+    assertThat(10 * sumStatistic(OriginStatistics::getParentCallCount))
+        .isLessThan(sumStatistic(OriginStatistics::getFollowerPollCount));
+    assertThat(getMillis(snapshotLatenciesNanos, 0.5)).isLessThan(2.5 * ROUND_TRIP_MILLIS);
+  }
+
+  /** With two of four followers paused, no majority answers without the sequencer. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void pausedFollowersDelayFewReadIndexes(int pausedCount) {
+    startCluster(8, ReadIndexRouting.DEFAULT_DIRECT_ROUND_BUDGET);
+    // Without a spare follower, one slow fsync would delay the commit that a read waits for.
+    cluster
+        .getNodes()
+        .forEach(node -> node.getProcess().setWorkerDelay(() -> Duration.ofNanos(300_000)));
+    SimulatedNode replica =
+        cluster.getNodes().stream().filter(node -> getDepth(node) == 1).findFirst().orElseThrow();
+    runSale(List.of(replica), 4, Duration.ofMillis(100));
+    assertThat(sumStatistic(OriginStatistics::getFollowerPollCount)).isPositive();
+
+    cluster.getNodes().stream()
+        .filter(node -> getDepth(node) == 0 && !node.equals(getParent(replica)))
+        .filter(node -> !node.equals(cluster.findLeader().orElseThrow()))
+        .limit(pausedCount)
+        .toList()
+        .forEach(follower -> follower.getProcess().setPaused(true));
+    runSale(List.of(replica), 4, LOAD_DURATION);
+
+    assertThat(indexLatenciesNanos).hasSize(startedReadCount);
+    assertThat(getMillis(indexLatenciesNanos, 1)).isLessThan(16 * ROUND_TRIP_MILLIS);
+    assertThat(getMillis(indexLatenciesNanos, 0.9)).isLessThan(4 * ROUND_TRIP_MILLIS);
+    assertThat(staleIndexCount).isZero();
   }
 
   @ParameterizedTest
@@ -154,10 +210,10 @@ final class ReadIndexTreeTest {
     for (String nodeCount : System.getProperty("saleNodeCounts").split(",", -1)) {
       startCluster(Integer.parseInt(nodeCount), ReadIndexRouting.DEFAULT_DIRECT_ROUND_BUDGET);
       cluster.getLinks().setLatencyRange(1.2, 1.8);
-      runSale(cluster.getNodes(), Duration.ofMillis(200));
+      runSale(cluster.getNodes(), 0.5, Duration.ofMillis(200));
       long voterCallCount = sumStatistic(OriginStatistics::getVoterCallCount);
       long rootCallCount = countCallsToVotingParents();
-      runSale(cluster.getNodes(), LOAD_DURATION);
+      runSale(cluster.getNodes(), 0.5, LOAD_DURATION);
       double seconds = LOAD_DURATION.toMillis() / 1e3;
       System.out.printf(
           Locale.ROOT,
@@ -179,11 +235,13 @@ final class ReadIndexTreeTest {
   }
 
   /** Adds open-loop writes on the first nodes, which count their majorities themselves. */
-  private void runSale(List<SimulatedNode> readingNodes, Duration duration) {
+  private void runSale(
+      List<SimulatedNode> readingNodes, double writeIntervalMillis, Duration duration) {
     long endNanos = simulation.getNowNanos() + duration.toNanos();
     cluster.getNodes().stream()
         .limit(SALE_NODE_COUNT)
-        .forEach(node -> scheduleArrivals(() -> startWrite(node, 0), 0.5, endNanos));
+        .forEach(
+            node -> scheduleArrivals(() -> startWrite(node, 0), writeIntervalMillis, endNanos));
     runReads(readingNodes, 0.5, duration);
   }
 
@@ -221,6 +279,13 @@ final class ReadIndexTreeTest {
     cluster.getLinks().setLatencyRange(0.1, 3);
     runReads(cluster.getNodes(), 1, LOAD_DURATION);
     assertThat(sumStatistic(OriginStatistics::getParentCallCount)).isGreaterThan(1000);
+  }
+
+  private void runSaleWithUnevenLatency() {
+    startCluster(8, ReadIndexRouting.DEFAULT_DIRECT_ROUND_BUDGET);
+    cluster.getLinks().setLatencyRange(0.1, 6);
+    runSale(cluster.getNodes(), 4, LOAD_DURATION);
+    assertThat(sumStatistic(OriginStatistics::getFollowerPollCount)).isGreaterThan(300);
   }
 
   private long countVoterCalls(int nodeCount) {

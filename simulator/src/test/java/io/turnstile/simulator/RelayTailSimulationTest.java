@@ -218,7 +218,8 @@ class RelayTailSimulationTest {
     paused.forEach(node -> node.process.setPaused(true));
     commitFor(5, 100);
     assertThat(checkOthersAndGetLagMillis(paused)).isLessThan(1_000);
-    assertThat(nodes).allMatch(node -> node.tail.getStatistics().subscriberCount() <= 10);
+    // At most eight children, and a share of those of a paused node.
+    assertThat(nodes).allMatch(node -> node.tail.getStatistics().subscriberCount() <= 12);
     assertThat(nodes.getFirst().tail.getStatistics().sentBytes()).isZero();
   }
 

@@ -141,7 +141,7 @@ final class LoopbackNode implements AutoCloseable {
 
   private TermResponse reportTerm() {
     var report = new LeaderReport(replica.getEndCursor().position().value(), 0, VOTER_NODE_IDS);
-    return new TermResponse(Optional.of(term), Optional.of(report));
+    return new TermResponse(Optional.of(term), Optional.of(report), Optional.empty());
   }
 
   @Override

@@ -11,6 +11,7 @@ public final class OriginStatistics {
   public final LongAdder readIndexCount = new LongAdder();
   public final LongAdder voterCallCount = new LongAdder();
   public final LongAdder parentCallCount = new LongAdder();
+  public final LongAdder followerPollCount = new LongAdder();
   public final LongAdder lockRequestCount = new LongAdder();
   public final LongAdder commitRequestCount = new LongAdder();
   public final LongAdder applyWaitCount = new LongAdder();
@@ -104,5 +105,10 @@ public final class OriginStatistics {
   /** Returns how many sessions with a sequencer were opened. */
   public long getSessionCount() {
     return sessionCount.sum();
+  }
+
+  /** Returns the number of rounds whose read index came from the voters' logs, not the leader. */
+  public long getFollowerPollCount() {
+    return followerPollCount.sum();
   }
 }

@@ -114,7 +114,9 @@ final class TestCluster {
       return isGated
           ? TermResponse.UNKNOWN
           : new TermResponse(
-              Optional.of(term), equals(leader) ? Optional.of(report) : Optional.empty());
+              Optional.of(term),
+              equals(leader) ? Optional.of(report) : Optional.empty(),
+              Optional.empty());
     }
 
     void resumeTail() {

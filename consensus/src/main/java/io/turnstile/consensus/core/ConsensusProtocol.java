@@ -148,10 +148,21 @@ public final class ConsensusProtocol {
    *
    * @param term is empty behind a closed recovery gate, where a later term may be forgotten
    * @param leaderReport is present if the node leads {@code term}
+   * @param logReport is present if the node's disk has all that it has ever acknowledged and an
+   *     entry of {@code term}, and its log has no uncommitted change of voters
    */
-  public record TermResponse(Optional<Long> term, Optional<LeaderReport> leaderReport) {
-    public static final TermResponse UNKNOWN = new TermResponse(Optional.empty(), Optional.empty());
+  public record TermResponse(
+      Optional<Long> term, Optional<LeaderReport> leaderReport, Optional<LogReport> logReport) {
+    public static final TermResponse UNKNOWN =
+        new TermResponse(Optional.empty(), Optional.empty(), Optional.empty());
   }
+
+  /**
+   * The end of a voter's log on disk. Every commit is on a majority's disks, so the highest {@code
+   * syncedPosition} of a majority of {@code voterNodeIds}, all of which report the same term and
+   * voters, is a read index once it is committed. See models/follower_read_index.pml.
+   */
+  public record LogReport(long syncedPosition, List<Integer> voterNodeIds) {}
 
   /**
    * The committed position of a leader that may have been deposed. It is a read index if a majority

@@ -4,6 +4,7 @@ import io.turnstile.consensus.Consensus;
 import io.turnstile.consensus.core.ConsensusProtocol.AppendRequest;
 import io.turnstile.consensus.core.ConsensusProtocol.AppendResponse;
 import io.turnstile.consensus.core.ConsensusProtocol.LeaderReport;
+import io.turnstile.consensus.core.ConsensusProtocol.LogReport;
 import io.turnstile.consensus.core.ConsensusProtocol.RaftState;
 import io.turnstile.consensus.core.ConsensusProtocol.TermResponse;
 import io.turnstile.log.Batch;
@@ -69,8 +70,10 @@ public final class RaftNode {
   /** The last argument of {@link #commitAcknowledged}, until the log has reached it. */
   private @Nullable EntryId acknowledgedEntry;
 
-  /** The log's reset count at the last tick with an open gate. Only a reset closes the gate. */
-  private volatile int openGateResetCount = -1;
+  /** The gate at the last tick at which it was open. Only a reset of the log closes it. */
+  private volatile @Nullable OpenGate openGate;
+
+  private record OpenGate(int logResetCount, EntryId floor) {}
 
   /** Starts as a follower behind a closed gate, with the latest stored {@code vote}. Blocks. */
   public RaftNode(
@@ -186,9 +189,7 @@ public final class RaftNode {
     tick++;
     io.getPauseGuard().onTick();
     LogState state = checkLog();
-    if (!gate.isClosed()) {
-      openGateResetCount = logResetCount;
-    }
+    gate.findFloor().ifPresent(floor -> openGate = new OpenGate(logResetCount, floor));
     if (!state.syncedPosition().equals(syncedPosition)
         || state.syncedPosition().equals(state.last().position())) {
       syncedPosition = state.syncedPosition();
@@ -251,13 +252,20 @@ public final class RaftNode {
    */
   public TermResponse reportTerm() {
     // The order of these reads matters: each later value is at least as new as the earlier ones.
-    int trustedResetCount = openGateResetCount;
+    OpenGate trustedGate = openGate;
     Optional<Leader> acceptingLeader = getLeader().filter(Leader::isAccepting);
     LogState state = log.getState();
     long term = Math.max(getTerm(), state.lastTerm());
-    if (state.resetCount() != trustedResetCount || io.getPauseGuard().isSuspended()) {
+    if (trustedGate == null
+        || state.resetCount() != trustedGate.logResetCount()
+        || io.getPauseGuard().isSuspended()) {
       return TermResponse.UNKNOWN;
     }
+    List<Integer> voterNodeIds = Quorums.getNodeIds(state.committedVoters());
+    boolean canReportLog =
+        !EntryId.getSynced(state).isBefore(trustedGate.floor())
+            && state.syncedTerm() == term
+            && state.voters().equals(state.committedVoters());
     return new TermResponse(
         Optional.of(term),
         acceptingLeader
@@ -267,7 +275,14 @@ public final class RaftNode {
                     new LeaderReport(
                         state.committed().position().value(),
                         current.getEarlyPosition(),
-                        Quorums.getNodeIds(state.committedVoters()))));
+                        voterNodeIds)),
+        canReportLog
+            ? Optional.of(
+                new LogReport(
+                    // The committed voters can stem from batches that this node has not synced.
+                    Math.max(state.syncedPosition().value(), state.committed().position().value()),
+                    voterNodeIds))
+            : Optional.empty());
   }
 
   /** Returns the state after a raise to {@code minimumTerm}, or empty if there is no log. */

@@ -327,6 +327,10 @@ final class Metrics {
         "Calls to the relay parent for read indexes.",
         origin.getParentCallCount());
     addCounter(
+        "read_index_follower_polls",
+        "Read indexes that the followers' logs supplied.",
+        origin.getFollowerPollCount());
+    addCounter(
         "apply_waits", "Waits until this node had applied a position.", origin.getApplyWaitCount());
     addCounter(
         "commit_unknown_outcomes",

@@ -37,6 +37,8 @@ public enum Defect {
 
   /** The read index omits the commits that only their origins know to be committed. */
   READ_INDEX_WITHOUT_EARLY_REPLIES,
+  /** A poll of the followers takes the lowest of their positions. */
+  READ_INDEX_OF_SLOWEST_FOLLOWER,
 
   /** A transaction that has ended can still request locks. */
   REQUEST_AFTER_RELEASE,
@@ -199,7 +201,17 @@ public enum Defect {
       case ORIGIN_COUNTS_OTHER_TERM ->
           List.of(replace("QuorumCommits", "&& entry.term() == term", ""));
       case READ_INDEX_WITHOUT_EARLY_REPLIES ->
-          List.of(replace("QuorumReads", "report.earlyPosition() > report.position()", "false"));
+          List.of(
+              replace(
+                  "QuorumReads",
+                  "? new ReadIndex(term, leaderReport.earlyPosition()",
+                  "? new ReadIndex(term, leaderReport.position()"));
+      case READ_INDEX_OF_SLOWEST_FOLLOWER ->
+          List.of(
+              replace(
+                  "QuorumReads",
+                  "Math.max(position, logReport.syncedPosition())",
+                  "Math.min(position == 0 ? Long.MAX_VALUE : position, logReport.syncedPosition())"));
       case MARK_WITHOUT_ENTRY -> List.of(replace("MarkVerifier", "|| !mark.isReachedBy(log)", ""));
       case MARK_WITHOUT_OPEN_GATE ->
           List.of(replace("MarkVerifier", "&& hasOpenGateAcceptance(log.voters())", ""));

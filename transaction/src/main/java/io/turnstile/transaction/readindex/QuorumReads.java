@@ -2,6 +2,7 @@ package io.turnstile.transaction.readindex;
 
 import io.turnstile.consensus.core.ConsensusProtocol;
 import io.turnstile.consensus.core.ConsensusProtocol.LeaderReport;
+import io.turnstile.consensus.core.ConsensusProtocol.LogReport;
 import io.turnstile.consensus.core.ConsensusProtocol.TermResponse;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
@@ -10,8 +11,10 @@ import io.turnstile.transaction.OriginContext;
 import io.turnstile.transaction.readindex.ReadIndexProtocol.ReadIndex;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Obtains a read index in one round trip, without a clock. The origin asks a majority of voters for
  * their terms, and the leader adds its committed position. If none of them has seen a later term
  * after the read began, then no later leader had been elected by then, and that position covers
- * every acknowledged commit. See journal/strict-reads.md. Owned by the origin's event loop.
+ * every acknowledged commit. A majority's {@link LogReport}s can replace the leader's position; if
+ * they are late or missing, the poll asks the leader too. See journal/strict-reads.md. Owned by the
+ * origin's event loop.
  */
 final class QuorumReads {
   private static final Duration TERM_TIMEOUT = Duration.ofSeconds(1);
@@ -30,16 +35,31 @@ final class QuorumReads {
 
   private final class Poll {
     private final long term;
+    private final List<Member> voters;
     private final Consumer<Optional<ReadIndex>> callback;
     private final long startNanos = context.getNowNanos();
     private final List<Integer> confirmingNodeIds = new ArrayList<>();
+    private final Map<Integer, LogReport> logReports = new LinkedHashMap<>();
+
+    /** The sequencer, if the poll began without it. */
+    private final Optional<Member> omittedLeader;
+
+    private boolean isLeaderAsked;
     private int outstandingCallCount;
     private @Nullable LeaderReport report;
     private @Nullable Registration graceTimer;
+    private @Nullable Registration hedgeTimer;
     private boolean isFinished;
 
-    Poll(long term, Consumer<Optional<ReadIndex>> callback) {
+    Poll(
+        long term,
+        List<Member> voters,
+        Optional<Member> omittedLeader,
+        Consumer<Optional<ReadIndex>> callback) {
+      this.omittedLeader = omittedLeader;
+      isLeaderAsked = omittedLeader.isEmpty();
       this.term = term;
+      this.voters = voters;
       this.callback = callback;
     }
 
@@ -80,15 +100,25 @@ final class QuorumReads {
       if (voterTerm == term && response.leaderReport().isPresent()) {
         report = response.leaderReport().get();
       }
+      if (voterTerm == term) {
+        response.logReport().ifPresent(logReport -> logReports.put(voterNodeId, logReport));
+      }
     }
 
     private void resolveReadIndex() {
       if (report != null && isConfirmed(report)) {
-        finish(
-            Optional.of(
-                report.earlyPosition() > report.position()
-                    ? new ReadIndex(term, report.earlyPosition(), /* isCommitted= */ false)
-                    : new ReadIndex(term, report.position(), /* isCommitted= */ true)));
+        finishWithLeaderReport(report);
+      } else if (hasMajorityOfLogReports()) {
+        finishWithLogReports();
+      } else if (!isLeaderAsked) {
+        if (outstandingCallCount == 0) {
+          askOmittedLeader();
+        } else if (hedgeTimer == null) {
+          hedgeTimer =
+              context
+                  .eventLoop()
+                  .schedule(Duration.ofNanos(2 * leaderPollNanos), this::askOmittedLeader);
+        }
       } else if (outstandingCallCount == 0) {
         fail();
       } else if (report != null && graceTimer == null) {
@@ -97,23 +127,73 @@ final class QuorumReads {
       }
     }
 
-    private boolean isConfirmed(LeaderReport leaderReport) {
-      int confirmationCount = 0;
-      for (int voterNodeId : leaderReport.voterNodeIds()) {
-        confirmationCount += confirmingNodeIds.contains(voterNodeId) ? 1 : 0;
+    private void askOmittedLeader() {
+      if (!isLeaderAsked) {
+        isLeaderAsked = true;
+        requestTerm(omittedLeader.orElseThrow());
+        resolveReadIndex();
       }
-      return 2 * confirmationCount > leaderReport.voterNodeIds().size();
+    }
+
+    private boolean isConfirmed(LeaderReport leaderReport) {
+      return isMajority(confirmingNodeIds, leaderReport.voterNodeIds());
+    }
+
+    private boolean hasMajorityOfLogReports() {
+      List<Integer> voterNodeIds = null;
+      for (LogReport logReport : logReports.values()) {
+        if (voterNodeIds != null && !voterNodeIds.equals(logReport.voterNodeIds())) {
+          return false;
+        }
+        voterNodeIds = logReport.voterNodeIds();
+      }
+      return voterNodeIds != null && isMajority(logReports.keySet(), voterNodeIds);
+    }
+
+    private void finishWithLeaderReport(LeaderReport leaderReport) {
+      boolean hasEarlyReplies = leaderReport.earlyPosition() > leaderReport.position();
+      if (omittedLeader.isPresent()) {
+        selector.recordFollowerPollFailure();
+      } else {
+        leaderPollNanos = context.getNowNanos() - startNanos;
+      }
+      selector.recordLeaderReport(hasEarlyReplies);
+      finish(
+          Optional.of(
+              hasEarlyReplies
+                  ? new ReadIndex(term, leaderReport.earlyPosition(), /* isCommitted= */ false)
+                  : new ReadIndex(term, leaderReport.position(), /* isCommitted= */ true)));
+    }
+
+    private void finishWithLogReports() {
+      long position = 0;
+      for (LogReport logReport : logReports.values()) {
+        position = Math.max(position, logReport.syncedPosition());
+      }
+      selector.recordFollowerPollSuccess();
+      context.statistics().followerPollCount.increment();
+      finish(Optional.of(new ReadIndex(term, position, /* isCommitted= */ false)));
     }
 
     private void fail() {
-      rotation++;
+      if (omittedLeader.isPresent()) {
+        selector.recordFollowerPollFailure();
+      }
       finish(Optional.empty());
     }
 
     private void finish(Optional<ReadIndex> readIndex) {
       isFinished = true;
+      for (Member voter : voters) {
+        if (!confirmingNodeIds.contains(voter.nodeId())) {
+          selector.recordLateVoter(voter.nodeId());
+        }
+      }
       if (graceTimer != null) {
         graceTimer.cancel();
+      }
+      if (hedgeTimer != null) {
+        hedgeTimer.cancel();
       }
       callback.accept(readIndex);
     }
@@ -122,41 +202,41 @@ final class QuorumReads {
   private final OriginContext context;
   private final int nodeId;
 
-  /** Spreads the origins over the voters, and moves on after a voter was late or unavailable. */
-  private int rotation;
+  private final VoterSelector selector;
+
+  /** The duration of the last successful poll that began with the leader. */
+  private long leaderPollNanos;
 
   QuorumReads(OriginContext context, int nodeId) {
     this.context = context;
     this.nodeId = nodeId;
-    rotation = nodeId;
+    selector = new VoterSelector(nodeId);
   }
 
   /**
    * Calls {@code callback} once, possibly before it returns. The argument is empty unless a
-   * majority confirms the leader of {@code term} in time.
+   * majority confirms {@code term} in time.
    */
   void pollVoters(long term, Consumer<Optional<ReadIndex>> callback) {
-    var poll = new Poll(term, callback);
-    chooseVoters().forEach(poll::requestTerm);
+    Membership view = context.membershipView().getMembership().orElseThrow();
+    List<Member> voters = selector.selectVoters(view);
+    Optional<Member> omittedLeader =
+        view.findMember(view.sequencerNodeId()).filter(leader -> !voters.contains(leader));
+    var poll = new Poll(term, voters, omittedLeader, callback);
+    voters.forEach(poll::requestTerm);
     poll.resolveReadIndex();
   }
 
-  /** Returns the sequencer and just enough others for a majority. Safety does not depend on it. */
-  private List<Member> chooseVoters() {
-    Membership view = context.membershipView().getMembership().orElseThrow();
-    List<Member> others = new ArrayList<>();
-    List<Member> chosen = new ArrayList<>();
-    int voterCount = 0;
-    for (Member member : view.members()) {
-      voterCount += member.isVoter() ? 1 : 0;
-      if (member.nodeId() == view.sequencerNodeId()) {
-        chosen.addFirst(member);
-      } else if (member.isVoter() && member.isLive()) {
-        (member.nodeId() == nodeId ? chosen : others).add(member);
-      }
+  /** See {@link VoterSelector#prefersFollowers}. */
+  boolean prefersFollowers() {
+    return selector.prefersFollowers();
+  }
+
+  private static boolean isMajority(Collection<Integer> nodeIds, List<Integer> voterNodeIds) {
+    int count = 0;
+    for (int voterNodeId : voterNodeIds) {
+      count += nodeIds.contains(voterNodeId) ? 1 : 0;
     }
-    Collections.rotate(others, rotation);
-    chosen.addAll(others);
-    return chosen.subList(0, Math.min(chosen.size(), voterCount / 2 + 1));
+    return 2 * count > voterNodeIds.size();
   }
 }

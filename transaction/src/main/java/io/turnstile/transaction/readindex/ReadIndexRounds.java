@@ -66,7 +66,7 @@ public final class ReadIndexRounds {
   private final Set<Round> applyingRounds = new LinkedHashSet<>();
 
   private Round nextRound = new Round();
-  private @Nullable Registration relayTimer;
+  private @Nullable Registration roundTimer;
 
   /** Only this term's read indexes count, because a forced recovery must first end the session. */
   private OptionalLong sessionTerm = OptionalLong.empty();
@@ -145,19 +145,19 @@ public final class ReadIndexRounds {
       }
       askVoters(round, nowNanos);
     } else if (runningRounds.size() < MAX_RUNNING_ROUND_COUNT) {
-      long delayNanos = policy.getRelayDelayNanos(nowNanos);
+      long delayNanos = policy.getRoundDelayNanos(nowNanos);
       if (delayNanos <= 0) {
         Round round = takeNextRound();
         runningRounds.add(round);
         askParent(round, parent.orElseThrow(), nowNanos);
-      } else if (relayTimer == null) {
-        relayTimer =
+      } else if (roundTimer == null) {
+        roundTimer =
             context
                 .eventLoop()
                 .schedule(
                     Duration.ofNanos(delayNanos),
                     () -> {
-                      relayTimer = null;
+                      roundTimer = null;
                       startNextRound();
                     });
       }
@@ -183,7 +183,7 @@ public final class ReadIndexRounds {
   }
 
   private void askVoters(Round round, long startNanos) {
-    policy.recordDirectStart(startNanos);
+    policy.recordDirectStart(startNanos, quorumReads.prefersFollowers());
     quorumReads.pollVoters(
         sessionTerm.orElseThrow(),
         readIndex -> {

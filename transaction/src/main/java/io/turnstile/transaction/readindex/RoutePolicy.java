@@ -19,6 +19,9 @@ final class RoutePolicy {
   /** An idle node accumulates the budget of this many direct rounds. */
   private static final int BURST_ROUND_COUNT = 8;
 
+  /** Four followers share the calls of a round that omits the sequencer. */
+  private static final int FOLLOWER_BUDGET_FACTOR = 4;
+
   /** Covers a relayed round of the fourth level, with the waits for each ancestor's next round. */
   private static final int TIMEOUT_ROUND_TRIP_COUNT = 10;
 
@@ -87,9 +90,15 @@ final class RoutePolicy {
     return isParentFailing && nowNanos - lastRelayedNanos >= getParentTimeout().toNanos();
   }
 
-  /** Returns the time until the next relayed round may start: two start in each round trip. */
-  long getRelayDelayNanos(long nowNanos) {
-    return lastRelayedNanos + roundTripNanos / 2 - nowNanos;
+  /**
+   * Returns the time until the next round may start, while no direct one is permitted. Two relayed
+   * rounds start in each round trip, except when a direct round would overtake them.
+   */
+  long getRoundDelayNanos(long nowNanos) {
+    long directDelayNanos = nextDirectNanos - nowNanos;
+    return directDelayNanos <= roundTripNanos
+        ? directDelayNanos
+        : lastRelayedNanos + roundTripNanos / 2 - nowNanos;
   }
 
   Duration getParentTimeout() {
@@ -98,10 +107,14 @@ final class RoutePolicy {
             TIMEOUT_ROUND_TRIP_COUNT * roundTripNanos, MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS));
   }
 
-  void recordDirectStart(long nowNanos) {
+  void recordDirectStart(long nowNanos, boolean prefersFollowers) {
     if (hasWorkingParent()) {
-      long intervalNanos =
-          (long) (roundTripNanos * nonVoterCount / routing.get().directRoundBudget());
+      double budget = routing.get().directRoundBudget();
+      // The larger budget replaces the children's calls, so it never adds to them.
+      if (prefersFollowers && nonVoterCount <= FOLLOWER_BUDGET_FACTOR * budget) {
+        budget *= FOLLOWER_BUDGET_FACTOR;
+      }
+      long intervalNanos = (long) (roundTripNanos * nonVoterCount / budget);
       long burstStartNanos = nowNanos - BURST_ROUND_COUNT * intervalNanos;
       nextDirectNanos =
           (nextDirectNanos - burstStartNanos > 0 ? nextDirectNanos : burstStartNanos)
