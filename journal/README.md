@@ -114,6 +114,8 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [The read path: key gaps, a row cache and read-ahead](sql-read-path.md)
 - [Online index builds](sql-index-build.md)
 - [Parallel, sorted, resumable index builds](sorted-index-build.md)
+- [Spilling queries to disk](query-spilling.md)
+- [`pg_stat_statements` and `EXPLAIN ANALYZE`](statement-statistics.md)
 - [A layout for each index, and the rebuild of old ones](index-layouts.md)
 - [Checking the keys of `COPY` in sorted batches](copy-key-checks.md)
 - [`UPDATE` and `DELETE` in bounded memory and linear time](streaming-modifications.md)

@@ -68,7 +68,7 @@ values. With 1,000,000 orders and 100,000 customers the join took 3.3, 3.8 and 3
 an equivalent `BETWEEN` condition that bypasses it, so it stays.
 
 I considered switching to a hash join after many probes. It would put the whole inner table in the read set, and so cause
-conflicts that the index plan does not have.
+conflicts that the index plan does not have. [Spilling](query-spilling.md) later added it for large joins.
 
 A scan costs about 1 µs a row, ten times PostgreSQL's parallel scan. Its profile is flat and mostly below SQL: RocksDB and
 JNI about half, the merge of 16 shards 16%, row decoding 6%. [sql-read-path.md](sql-read-path.md) continues this.
