@@ -120,6 +120,40 @@ final class DumpTest {
         .isEqualTo("printed on tickets\n");
   }
 
+  @Test
+  void roundTripKeepsOwnersAndPrivileges() throws Exception {
+    String original = formatPostgresUrl("turnstile");
+    String restored = formatPostgresUrl("postgres");
+    for (String database : List.of(original, "turnstile")) {
+      runPsql(database, "--command=CREATE ROLE shop; CREATE ROLE analyst; CREATE ROLE support");
+    }
+    runPsql(
+        original,
+        """
+        --command=CREATE SCHEMA sales AUTHORIZATION shop;
+        GRANT CREATE ON SCHEMA public TO shop;
+        SET ROLE shop;
+        CREATE TYPE sales.state AS ENUM ('held');
+        CREATE TABLE sales.customers (id serial PRIMARY KEY, email text);
+        CREATE VIEW sales.ids AS SELECT 1 AS id;
+        GRANT USAGE ON SCHEMA sales TO analyst, support;
+        GRANT SELECT (id) ON sales.customers TO analyst;
+        GRANT UPDATE ON sales.customers TO support WITH GRANT OPTION;
+        GRANT USAGE ON sales.customers_id_seq TO support;
+        GRANT SELECT ON sales.ids TO PUBLIC;
+        REVOKE TRUNCATE ON sales.customers FROM shop;
+        ALTER DEFAULT PRIVILEGES IN SCHEMA sales GRANT SELECT ON TABLES TO analyst;
+        ALTER DEFAULT PRIVILEGES GRANT USAGE ON SEQUENCES TO support;
+        SET ROLE support;
+        GRANT UPDATE ON sales.customers TO analyst\
+        """);
+    copyDatabase(original, "turnstile");
+    copyDatabase("turnstile", restored);
+    assertThat(readSchema(restored))
+        .isEqualTo(readSchema(original))
+        .contains("GRANT SELECT(id) ON TABLE sales.customers TO analyst");
+  }
+
   private void copyDatabase(String source, String target) throws Exception {
     Path dumpFile = directory.resolve("dump.sql");
     assertThat(clients.runSuccessfully("pg_dump", "--dbname=" + source, "--file=" + dumpFile))
