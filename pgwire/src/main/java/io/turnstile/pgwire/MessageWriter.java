@@ -12,7 +12,10 @@ import io.turnstile.sql.session.TransactionStatus;
 import io.turnstile.sql.type.BinaryFormat;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlType;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +61,9 @@ final class MessageWriter {
     ERROR,
     FATAL
   }
+
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   private static final int INITIAL_CAPACITY_BYTES = 256;
   private static final int MAX_RETAINED_CAPACITY_BYTES = 4 << 10;
@@ -197,6 +203,10 @@ final class MessageWriter {
         continue;
       }
       SqlType type = columns.get(index).type();
+      if (value instanceof Long number && !formats.isBinary(index) && isInteger(type)) {
+        writeDecimalField(number);
+        continue;
+      }
       byte[] bytes =
           formats.isBinary(index)
               ? BinaryFormat.encode(type, value)
@@ -204,7 +214,34 @@ final class MessageWriter {
       buffer.writeInt(bytes.length);
       writeRowBytes(bytes);
     }
+    // Covers the integers after the last other value.
+    reserveRowBytes(0);
     endMessage();
+  }
+
+  private static boolean isInteger(SqlType type) {
+    SqlType.Kind kind = type.getKind();
+    return kind == SqlType.Kind.INT4 || kind == SqlType.Kind.INT8 || kind == SqlType.Kind.INT2;
+  }
+
+  /** Writes the length and the digits without a string, which took a tenth of a seat map's time. */
+  private void writeDecimalField(long value) {
+    // Long.MIN_VALUE has no positive counterpart.
+    long negated = value < 0 ? value : -value;
+    int length = value < 0 ? 2 : 1;
+    for (long rest = negated / 10; rest != 0; rest /= 10) {
+      length++;
+    }
+    byte[] array = buffer.ensureWritable(Integer.BYTES + length).array();
+    int startIndex = buffer.writerIndex() + Integer.BYTES;
+    INTS.set(array, startIndex - Integer.BYTES, length);
+    array[startIndex] = '-';
+    int index = startIndex + length;
+    buffer.writerIndex(index);
+    do {
+      array[--index] = (byte) ('0' - negated % 10);
+      negated /= 10;
+    } while (negated != 0);
   }
 
   void writeCommandComplete(String commandTag) {
@@ -286,7 +323,13 @@ final class MessageWriter {
   }
 
   private void writeRowBytes(byte[] bytes) {
-    long rowBytes = (long) buffer.writerIndex() - sizeBytes + bytes.length;
+    reserveRowBytes(bytes.length);
+    buffer.writeBytes(bytes);
+  }
+
+  /** Reserves memory for the current row and {@code addedBytes} more. */
+  private void reserveRowBytes(int addedBytes) {
+    long rowBytes = (long) buffer.writerIndex() - sizeBytes + addedBytes;
     if (rowBytes > MAX_ROW_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -295,8 +338,8 @@ final class MessageWriter {
     if (rowBytes > UNBUDGETED_ROW_BYTES) {
       // The buffer grows by copying.
       LargeAllocations.reserve(rowBytes);
-      Reservations.reserve(budget, bytes.length, "a result row");
-      reservedBytes += bytes.length;
+      Reservations.reserve(budget, addedBytes, "a result row");
+      reservedBytes += addedBytes;
     } else {
       // The capacity is up to twice the size.
       long capacityBytes = Math.min(ALLOWANCE_BYTES, 2 * (sizeBytes + rowBytes));
@@ -305,6 +348,5 @@ final class MessageWriter {
       Reservations.reserve(budget, growthBytes, "a result row");
       reservedBytes += growthBytes;
     }
-    buffer.writeBytes(bytes);
   }
 }

@@ -22,6 +22,15 @@ final class QueryProtocolTest extends ServerTestBase {
   }
 
   @Test
+  void sendsIntegersOfEveryLengthAsText() throws IOException {
+    String values = "0,-1,9,10,-10,99,100,2147483647,9223372036854775807,-9223372036854775808";
+    assertThat(client.query("SELECT " + values.replaceAll("([-0-9]+)", "'$1'::int8") + ", 7::int2"))
+        .contains("D:" + values + ",7 ");
+    assertThat(client.query("SELECT " + "1234567890,".repeat(1000) + "'x'"))
+        .contains("D:" + "1234567890,".repeat(1000) + "x ");
+  }
+
+  @Test
   void errorDiscardsMessagesUntilSync() throws IOException {
     client
         .addStatement("DELETE FROM items")
