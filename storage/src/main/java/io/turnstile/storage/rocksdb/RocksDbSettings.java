@@ -75,7 +75,7 @@ final class RocksDbSettings implements AutoCloseable {
   private static final long MIN_CACHE_PART_BYTES = 64 << 20;
 
   /** {@link TieredPicker} needs a level for each run. A database cannot lower the number. */
-  private static final String WIDE_LEVEL_COUNT = "20";
+  private static final String WIDE_LEVEL_COUNT = "32";
 
   private static final long MAX_PACER_DOUBLING_BYTES = 1 << 30;
 

@@ -31,6 +31,9 @@ final class TieredCompactor {
 
   private volatile long pendingBytes;
 
+  /** See {@link TieredPicker}. Its loss at a restart only makes the next merges less efficient. */
+  private volatile byte[] sweepKey = {};
+
   TieredCompactor(
       ShardDatabase database, NativeGuard guard, ShardOptions shardOptions, Executor executor) {
     this.database = database;
@@ -79,7 +82,7 @@ final class TieredCompactor {
     List<List<TieredPicker.TableFile>> levels = listLevels();
     Optional<TieredPicker.Plan> plan =
         options.isTiered()
-            ? new TieredPicker(levels).pickPlan(options.compactionTrigger())
+            ? new TieredPicker(levels, sweepKey).pickPlan(options.compactionTrigger())
             : Optional.empty();
     if (plan.isEmpty()) {
       return false;
@@ -101,6 +104,7 @@ final class TieredCompactor {
                   0,
                   null);
     }
+    sweepKey = plan.get().sweepKey();
     return true;
   }
 

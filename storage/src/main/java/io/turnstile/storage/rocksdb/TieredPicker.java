@@ -18,8 +18,12 @@ final class TieredPicker {
   /** One table file; both keys are inclusive. */
   record TableFile(String name, byte[] firstKey, byte[] lastKey, long sizeBytes) {}
 
-  /** {@code inputBytes} omits some of the files that RocksDB adds. */
-  record Plan(List<String> fileNames, int outputLevel, long inputBytes) {}
+  /**
+   * @param inputBytes omits some of the files that RocksDB adds
+   * @param sweepKey the argument for the next picker
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Plan(List<String> fileNames, int outputLevel, long inputBytes, byte[] sweepKey) {}
 
   private static final int MERGED_RUN_COUNT = 5;
 
@@ -36,15 +40,20 @@ final class TieredPicker {
   private static final int SLICE_FRACTION = 4;
 
   private final List<List<TableFile>> levels;
+  private final byte[] sweepKey;
   private final int lastLevel;
   private final long lastLevelBytes;
 
   /** The non-empty levels between level 0 and the last, from the newest. */
   private final List<Integer> runs = new ArrayList<>();
 
-  /** The files of each level after level 0 are in key order. */
-  TieredPicker(List<List<TableFile>> levels) {
+  /**
+   * @param levels the files of each level, which after level 0 are in key order
+   * @param sweepKey the end of the previous merge into the last level, or empty
+   */
+  TieredPicker(List<List<TableFile>> levels, byte[] sweepKey) {
     this.levels = levels;
+    this.sweepKey = sweepKey;
     lastLevel = levels.size() - 1;
     lastLevelBytes = sumBytes(levels.getLast());
     for (int level = 1; level < lastLevel; level++) {
@@ -106,14 +115,14 @@ final class TieredPicker {
         return Optional.of(mergeRuns(start, end));
       }
     }
-    // The next run would have no level.
-    return runs.size() > 1 && runs.getFirst() == 1
-        ? Optional.of(mergeRuns(0, Math.min(runs.size(), MERGED_RUN_COUNT)))
+    // Each new run lies above all older ones, so the runs ascend until the next would have no level.
+    return !runs.isEmpty() && runs.getFirst() == 1
+        ? Optional.of(mergeRuns(0, runs.size()))
         : Optional.empty();
   }
 
   /**
-   * Takes the first files of the oldest run, with the files of the newer runs in their range. These
+   * Takes the next files of the oldest run, with the files of the newer runs in their range. These
    * merges sweep through the keys, and so meet twice the mean share of newer rows.
    */
   private Optional<Plan> pickLastLevelSlice() {
@@ -121,7 +130,7 @@ final class TieredPicker {
     if (runBytes <= lastLevelBytes / LAST_LEVEL_RATIO) {
       return Optional.empty();
     }
-    List<TableFile> files = selectLeadingFiles(levels.get(runs.getLast()));
+    List<TableFile> files = selectNextFiles(levels.get(runs.getLast()));
     byte[] firstKey = files.getFirst().firstKey();
     byte[] lastKey = files.getLast().lastKey();
     long sliceBytes = measureOverlap(lastLevel, firstKey, lastKey);
@@ -136,11 +145,14 @@ final class TieredPicker {
       }
     }
     files.addAll(findOverlapped(lastLevel, firstKey, lastKey));
-    return Optional.of(createPlan(files, lastLevel));
+    return Optional.of(createPlan(files, lastLevel, lastKey));
   }
 
-  /** Stops before a gap that an earlier slice has left in {@code run}. */
-  private List<TableFile> selectLeadingFiles(List<TableFile> run) {
+  /** Stops before a gap that an earlier slice has left in {@code oldestRun}. */
+  private List<TableFile> selectNextFiles(List<TableFile> oldestRun) {
+    int sweptCount =
+        countLeadingFiles(oldestRun, file -> Arrays.compareUnsigned(file.lastKey(), sweepKey) <= 0);
+    List<TableFile> run = oldestRun.subList(sweptCount % oldestRun.size(), oldestRun.size());
     int count = 1;
     for (; count < Math.min(run.size(), SLICE_FILE_COUNT); count++) {
       byte[] gapStart = run.get(count - 1).lastKey();
@@ -200,8 +212,13 @@ final class TieredPicker {
     return low;
   }
 
-  private static Plan createPlan(List<TableFile> files, int outputLevel) {
-    return new Plan(files.stream().map(TableFile::name).toList(), outputLevel, sumBytes(files));
+  private Plan createPlan(List<TableFile> files, int outputLevel) {
+    return createPlan(files, outputLevel, sweepKey);
+  }
+
+  private static Plan createPlan(List<TableFile> files, int outputLevel, byte[] nextSweepKey) {
+    return new Plan(
+        files.stream().map(TableFile::name).toList(), outputLevel, sumBytes(files), nextSweepKey);
   }
 
   private static long sumBytes(List<TableFile> files) {
