@@ -40,14 +40,23 @@ final class RocksDbSettings implements AutoCloseable {
   static final int COMPACTION_THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
 
-  static final CompressionType COMPRESSION_TYPE = CompressionType.ZSTD_COMPRESSION;
+  /** Makes a compaction of chosen files use the compression of its output level. */
+  static final CompressionType LEVEL_COMPRESSION = CompressionType.DISABLE_COMPRESSION_OPTION;
 
   /**
    * A block holds only about ten wide rows, so each file has a dictionary, sampled from its first
    * blocks. See journal/stored-bytes.md.
    */
   private static final String WIDE_COMPRESSION_OPTIONS =
-      "{level=1;max_dict_bytes=8192;max_dict_buffer_bytes=262144}";
+      "{enabled=true;level=1;max_dict_bytes=8192;max_dict_buffer_bytes=262144}";
+
+  /**
+   * Replaces the wide family's compression above the last level. It takes 40% of the CPU time, for
+   * 10 to 30% more bytes. RocksDB then rewrites each file that enters the last level. The level
+   * 32767 is the library's default; a small one would select LZ4HC.
+   */
+  static final Map<String, String> FAST_COMPRESSION_OPTIONS =
+      Map.of("compression", "kLZ4Compression", "compression_opts", "{level=32767;max_dict_bytes=0}");
 
   /**
    * The filters also hold this much of each longer key: a relation ID and a UUID. The entry of a
@@ -163,6 +172,8 @@ final class RocksDbSettings implements AutoCloseable {
             family == Family.WIDE ? WIDE_COMPRESSION_OPTIONS : "{level=1}"));
     properties.put("num_levels", family == Family.WIDE ? WIDE_LEVEL_COUNT : "7");
     if (family == Family.WIDE) {
+      properties.put("bottommost_compression", "kZSTD");
+      properties.put("bottommost_compression_opts", WIDE_COMPRESSION_OPTIONS);
       // A tiered run's file with rows on both sides of a static table would have that rewritten.
       // The prefix is the relation ID, up to 65,535. Only large tables are in this family.
       properties.put("sst_partitioner_factory", "{id=SstPartitionerFixedPrefixFactory;length=3}");

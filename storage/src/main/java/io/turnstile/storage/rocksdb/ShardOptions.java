@@ -34,15 +34,18 @@ final class ShardOptions {
    * The changeable options of one family.
    *
    * @param isTiered whether {@link TieredCompactor} compacts it instead of RocksDB
+   * @param hasFastCompression see {@link RocksDbSettings#FAST_COMPRESSION_OPTIONS}. It stays until
+   *     the shard is closed, because the stronger one would let such files move to the last level.
    */
   record FamilyOptions(
-      int compactionTrigger, long tableBytes, boolean hasWholeFilters, boolean isTiered) {
+      int compactionTrigger, long tableBytes, boolean hasWholeFilters, boolean isTiered, boolean hasFastCompression) {
     /** Returns those with which the shard in {@code directory} opens {@code family}. */
     static FamilyOptions createInitial(Path directory, Family family, StorageSizes sizes) {
       return new FamilyOptions(
           chooseTrigger(directory, family, family == Family.BUSY),
           sizes.minTableBytes(),
           true,
+          false,
           false);
     }
 
@@ -56,6 +59,7 @@ final class ShardOptions {
   private final boolean isCompactionEnabled;
   private final Map<Family, FamilyOptions> optionsByFamily = new EnumMap<>(Family.class);
   private volatile boolean isServing;
+  private volatile boolean hasScatteredWideWrites;
   private int openFileLimit;
 
   /** The database was opened with the initial options, and {@code openFileLimit}. */
@@ -82,6 +86,18 @@ final class ShardOptions {
   /** Takes effect in the next calls of {@link #updateOptions}. */
   void setServing(boolean shouldServe) {
     isServing = shouldServe;
+  }
+
+  boolean hasScatteredWideWrites() {
+    return hasScatteredWideWrites;
+  }
+
+  /**
+   * Reports wide rows that compaction will rewrite in each level. Appended ones move to the last
+   * level unchanged, so they need its compression from the start.
+   */
+  void recordScatteredWideWrites() {
+    hasScatteredWideWrites = true;
   }
 
   synchronized FamilyOptions getOptions(Family family) {
@@ -139,7 +155,8 @@ final class ShardOptions {
         chooseTrigger(directory, family, isSmall),
         sizes.getTableBytes(familyBytes),
         isSmall || settings.getFilterBudget().shouldWriteWholeFilters(),
-        isTiered);
+        isTiered,
+        family == Family.WIDE && hasScatteredWideWrites);
   }
 
   /**
@@ -166,6 +183,9 @@ final class ShardOptions {
             : "{index_type=kTwoLevelIndexSearch;partition_filters=true}");
     values.put(
         "disable_auto_compactions", String.valueOf(options.isTiered() || !isCompactionEnabled));
+    if (options.hasFastCompression()) {
+      values.putAll(RocksDbSettings.FAST_COMPRESSION_OPTIONS);
+    }
     values.keySet().removeAll(settings.getOverrides(family).keySet());
     OptionChanges.setFamilyOptions(database, family, values);
     optionsByFamily.put(family, options);

@@ -28,6 +28,8 @@ final class ShardWriter implements AutoCloseable {
 
   private final ShardDatabase database;
   private final SpaceReclaimer reclaimer;
+  private final ShardOptions shardOptions;
+  private final long minScatteredBytes;
   private final boolean mayMoveRelations;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final RelationMover mover;
@@ -37,11 +39,14 @@ final class ShardWriter implements AutoCloseable {
       ShardDatabase database,
       SpaceReclaimer reclaimer,
       StorageSizes sizes,
-      boolean mayMoveRelations)
+      ShardOptions shardOptions)
       throws RocksDBException {
     this.database = database;
     this.reclaimer = reclaimer;
-    this.mayMoveRelations = mayMoveRelations;
+    this.shardOptions = shardOptions;
+    // The rows of concurrent loads overlap each other, but only within the newest files.
+    minScatteredBytes = 2 * sizes.memtableBytes();
+    mayMoveRelations = shardOptions.isCompactionEnabled();
     mover = new RelationMover(database, writeOptions, reclaimer, sizes);
     familyIds = database.handles().stream().mapToInt(ColumnFamilyHandle::getID).toArray();
   }
@@ -161,6 +166,7 @@ final class ShardWriter implements AutoCloseable {
         putCount += sizeBytes > 0 ? 1 : 0;
         putBytes += sizeBytes;
       }
+      detectScatteredWrites(records.copyKey(startIndex), records.copyKey(endIndex - 1));
       mover.recordWrite(
           new RelationMover.RelationWrite(
               relation.get(),
@@ -168,6 +174,17 @@ final class ShardWriter implements AutoCloseable {
               putBytes,
               endIndex - startIndex,
               offset -> records.copyKey(startIndex + offset)));
+    }
+  }
+
+  /** The arguments are the first and the last key that a drain writes to one relation. */
+  private void detectScatteredWrites(byte[] firstKey, byte[] lastKey) {
+    if (!shardOptions.hasScatteredWideWrites()
+        && mover.getFamilyMap().findFamily(lastKey) == Family.WIDE
+        && database.estimateBytes(
+                Family.WIDE, new KeyRange(firstKey, KeyLayout.getSuccessor(lastKey)))
+            >= minScatteredBytes) {
+      shardOptions.recordScatteredWideWrites();
     }
   }
 

@@ -80,7 +80,7 @@ final class SmallFileMerger {
           level.level() < firstLevel ? List.of() : selectInputs(level.files(), tableBytes);
       if (!inputs.isEmpty()) {
         try (var options =
-            new CompactionOptions().setCompression(RocksDbSettings.COMPRESSION_TYPE)) {
+            new CompactionOptions().setCompression(RocksDbSettings.LEVEL_COMPRESSION)) {
           var _ =
               database
                   .rocksDb()

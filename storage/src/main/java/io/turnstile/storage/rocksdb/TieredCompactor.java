@@ -91,7 +91,7 @@ final class TieredCompactor {
     boolean isLastLevel = plan.get().outputLevel() == levels.size() - 1;
     try (var compactionOptions =
         new CompactionOptions()
-            .setCompression(RocksDbSettings.COMPRESSION_TYPE)
+            .setCompression(RocksDbSettings.LEVEL_COMPRESSION)
             .setOutputFileSizeLimit(options.tableBytes() / (isLastLevel ? 1 : RUN_FILE_FRACTION))) {
       var _ =
           database
