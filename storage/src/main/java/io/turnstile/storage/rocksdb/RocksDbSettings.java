@@ -56,7 +56,8 @@ final class RocksDbSettings implements AutoCloseable {
    * 32767 is the library's default; a small one would select LZ4HC.
    */
   static final Map<String, String> FAST_COMPRESSION_OPTIONS =
-      Map.of("compression", "kLZ4Compression", "compression_opts", "{level=32767;max_dict_bytes=0}");
+      Map.of(
+          "compression", "kLZ4Compression", "compression_opts", "{level=32767;max_dict_bytes=0}");
 
   /**
    * The filters also hold this much of each longer key: a relation ID and a UUID. The entry of a

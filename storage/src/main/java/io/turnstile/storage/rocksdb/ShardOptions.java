@@ -38,7 +38,11 @@ final class ShardOptions {
    *     the shard is closed, because the stronger one would let such files move to the last level.
    */
   record FamilyOptions(
-      int compactionTrigger, long tableBytes, boolean hasWholeFilters, boolean isTiered, boolean hasFastCompression) {
+      int compactionTrigger,
+      long tableBytes,
+      boolean hasWholeFilters,
+      boolean isTiered,
+      boolean hasFastCompression) {
     /** Returns those with which the shard in {@code directory} opens {@code family}. */
     static FamilyOptions createInitial(Path directory, Family family, StorageSizes sizes) {
       return new FamilyOptions(

@@ -25,6 +25,9 @@ final class TieredPicker {
   @SuppressWarnings("ArrayRecordComponent")
   record Plan(List<String> fileNames, int outputLevel, long inputBytes, byte[] sweepKey) {}
 
+  /** A merge into the last level, and its bytes from the runs for each byte of that level. */
+  private record Slice(Plan plan, double density) {}
+
   private static final int MERGED_RUN_COUNT = 5;
 
   /** The runs hold at most an eighth of the last level's bytes, which bounds the dead rows. */
@@ -32,6 +35,12 @@ final class TieredPicker {
 
   /** A run of this fraction of the last level is not merged again until it enters that level. */
   private static final int FINAL_RUN_RATIO = 48;
+
+  /** The two oldest runs are merged once they are this fraction of a final run together. */
+  private static final int REMAINDER_FRACTION = 4;
+
+  /** A file that spans this many times its size in the last level is a slice by itself. */
+  private static final int SPARSE_FILE_RATIO = 8 * FINAL_RUN_RATIO;
 
   /** The files at both ends of a slice widen it, so a slice has many. */
   private static final int SLICE_FILE_COUNT = 16;
@@ -68,6 +77,7 @@ final class TieredPicker {
     return pickFlushedFiles(triggerFileCount)
         .or(this::pickAppendedFiles)
         .or(this::pickSimilarRuns)
+        .or(this::pickRemainders)
         .or(this::pickLastLevelSlice);
   }
 
@@ -115,53 +125,118 @@ final class TieredPicker {
         return Optional.of(mergeRuns(start, end));
       }
     }
-    // Each new run lies above all older ones, so the runs ascend until the next would have no level.
+    // Each new run lies above all older ones, so the runs ascend until the next would have no
+    // level.
     return !runs.isEmpty() && runs.getFirst() == 1
         ? Optional.of(mergeRuns(0, runs.size()))
         : Optional.empty();
   }
 
+  /** Frees the levels of the files that the slices have skipped. */
+  private Optional<Plan> pickRemainders() {
+    int count = runs.size();
+    return count > 2
+            && !isFinalRun(REMAINDER_FRACTION * sumRunBytes(count - 2, count))
+            && isFinalRun(sumRunBytes(0, count - 2))
+        ? Optional.of(mergeRuns(count - 2, count))
+        : Optional.empty();
+  }
+
   /**
    * Takes the next files of the oldest run, with the files of the newer runs in their range. These
-   * merges sweep through the keys, and so meet twice the mean share of newer rows.
+   * merges sweep through the keys, and so meet twice the mean share of newer rows. They skip a
+   * slice with less than half of that mean, such as a file with rows on both sides of a static
+   * range.
    */
   private Optional<Plan> pickLastLevelSlice() {
-    long runBytes = runs.stream().mapToLong(level -> sumBytes(levels.get(level))).sum();
-    if (runBytes <= lastLevelBytes / LAST_LEVEL_RATIO) {
+    if (sumRunBytes(0, runs.size()) <= lastLevelBytes / LAST_LEVEL_RATIO) {
       return Optional.empty();
     }
-    List<TableFile> files = selectNextFiles(levels.get(runs.getLast()));
+    Slice densest = null;
+    for (int level : runs.reversed()) {
+      List<TableFile> files = levels.get(level);
+      int sweptCount =
+          countLeadingFiles(files, file -> Arrays.compareUnsigned(file.lastKey(), sweepKey) <= 0);
+      for (int visitedCount = 0; visitedCount < files.size(); ) {
+        List<TableFile> leadingFiles =
+            selectLeadingFiles(
+                level, files.subList((sweptCount + visitedCount) % files.size(), files.size()));
+        visitedCount += leadingFiles.size();
+        Slice slice = createSlice(level, leadingFiles);
+        if (slice.density() >= 0.5 / LAST_LEVEL_RATIO) {
+          return Optional.of(slice.plan());
+        }
+        densest = densest == null || slice.density() > densest.density() ? slice : densest;
+      }
+    }
+    return Optional.ofNullable(densest).map(Slice::plan);
+  }
+
+  /** Stops before a gap that an earlier slice has left, and before a sparse file. */
+  private List<TableFile> selectLeadingFiles(int level, List<TableFile> files) {
+    int count = 1;
+    for (; count < Math.min(files.size(), SLICE_FILE_COUNT); count++) {
+      TableFile previous = files.get(count - 1);
+      TableFile next = files.get(count);
+      if (findOverlapped(lastLevel, previous.lastKey(), next.firstKey()).size() > 2
+          || isSparse(level, previous)
+          || isSparse(level, next)) {
+        break;
+      }
+    }
+    return files.subList(0, count);
+  }
+
+  private boolean isSparse(int level, TableFile file) {
+    return sumBytes(findRewritten(level, file.firstKey(), file.lastKey()))
+        > SPARSE_FILE_RATIO * file.sizeBytes();
+  }
+
+  /** Adds the files of the newer runs that hardly widen {@code leadingFiles} of {@code level}. */
+  private Slice createSlice(int level, List<TableFile> leadingFiles) {
+    List<TableFile> files = new ArrayList<>(leadingFiles);
     byte[] firstKey = files.getFirst().firstKey();
     byte[] lastKey = files.getLast().lastKey();
-    long sliceBytes = measureOverlap(lastLevel, firstKey, lastKey);
-    for (int level : runs.subList(0, runs.size() - 1)) {
-      for (TableFile file : findOverlapped(level, firstKey, lastKey)) {
-        byte[] start =
-            Arrays.compareUnsigned(file.firstKey(), firstKey) < 0 ? file.firstKey() : firstKey;
-        byte[] end = Arrays.compareUnsigned(file.lastKey(), lastKey) > 0 ? file.lastKey() : lastKey;
-        if (measureOverlap(lastLevel, start, end) - sliceBytes <= sliceBytes / SLICE_FRACTION) {
+    List<TableFile> rewritten = findRewritten(level, firstKey, lastKey);
+    long rewrittenBytes = sumBytes(rewritten);
+    for (int newerLevel : runs.subList(0, runs.indexOf(level))) {
+      for (TableFile file : findOverlapped(newerLevel, firstKey, lastKey)) {
+        long widenedBytes =
+            sumBytes(
+                findRewritten(
+                    newerLevel,
+                    getMinKey(file.firstKey(), firstKey),
+                    getMaxKey(file.lastKey(), lastKey)));
+        if (widenedBytes - rewrittenBytes <= rewrittenBytes / SLICE_FRACTION) {
           files.add(file);
         }
       }
     }
-    files.addAll(findOverlapped(lastLevel, firstKey, lastKey));
-    return Optional.of(createPlan(files, lastLevel, lastKey));
+    double density = (double) sumBytes(files) / Math.max(1, rewrittenBytes);
+    files.addAll(rewritten);
+    return new Slice(createPlan(files, lastLevel, lastKey), density);
   }
 
-  /** Stops before a gap that an earlier slice has left in {@code oldestRun}. */
-  private List<TableFile> selectNextFiles(List<TableFile> oldestRun) {
-    int sweptCount =
-        countLeadingFiles(oldestRun, file -> Arrays.compareUnsigned(file.lastKey(), sweepKey) <= 0);
-    List<TableFile> run = oldestRun.subList(sweptCount % oldestRun.size(), oldestRun.size());
-    int count = 1;
-    for (; count < Math.min(run.size(), SLICE_FILE_COUNT); count++) {
-      byte[] gapStart = run.get(count - 1).lastKey();
-      byte[] gapEnd = run.get(count).firstKey();
-      if (findOverlapped(lastLevel, gapStart, gapEnd).size() > 2) {
-        break;
+  /**
+   * Returns the last level's files in a merge of that range of {@code level}, as RocksDB widens it.
+   */
+  private List<TableFile> findRewritten(int level, byte[] firstKey, byte[] lastKey) {
+    byte[] start = firstKey;
+    byte[] end = lastKey;
+    for (int olderLevel : runs.subList(runs.indexOf(level) + 1, runs.size())) {
+      List<TableFile> files = findOverlapped(olderLevel, start, end);
+      if (!files.isEmpty()) {
+        start = getMinKey(start, files.getFirst().firstKey());
+        end = getMaxKey(end, files.getLast().lastKey());
       }
     }
-    return new ArrayList<>(run.subList(0, count));
+    return findOverlapped(lastLevel, start, end);
+  }
+
+  private long sumRunBytes(int startIndex, int endIndex) {
+    return runs.subList(startIndex, endIndex).stream()
+        .mapToLong(level -> sumBytes(levels.get(level)))
+        .sum();
   }
 
   private boolean isFinalRun(long sizeBytes) {
@@ -219,6 +294,14 @@ final class TieredPicker {
   private static Plan createPlan(List<TableFile> files, int outputLevel, byte[] nextSweepKey) {
     return new Plan(
         files.stream().map(TableFile::name).toList(), outputLevel, sumBytes(files), nextSweepKey);
+  }
+
+  private static byte[] getMinKey(byte[] first, byte[] second) {
+    return Arrays.compareUnsigned(first, second) <= 0 ? first : second;
+  }
+
+  private static byte[] getMaxKey(byte[] first, byte[] second) {
+    return Arrays.compareUnsigned(first, second) >= 0 ? first : second;
   }
 
   private static long sumBytes(List<TableFile> files) {
