@@ -3,6 +3,7 @@ package io.turnstile.storage.buffer;
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
+import io.turnstile.runtime.BlockingHook;
 import io.turnstile.storage.EncodedMutations;
 import io.turnstile.storage.InterleavedMutations;
 import io.turnstile.storage.KeyValueIterator;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
@@ -30,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * <p>A full active buffer is frozen and then drained. The drain stops at each open snapshot and
  * moves it onto a RocksDB snapshot, and then suspends the open scans, so only running reads can
  * keep a drained buffer on the heap. The writer waits if both buffers are full.
+ *
+ * <p>A range deletion must follow all buffered writes into RocksDB. The writer does not wait for
+ * that: it leaves a {@link DeferredWrite} to the drain, and only a read of the deleted range waits.
  *
  * <p>The monitor guards the buffers, the empty ranges and the open snapshots. {@code drainLock}
  * serializes the writes to RocksDB and is taken first.
@@ -52,6 +57,14 @@ final class BufferedEngine implements ShardEngine {
   /** A full cache removes the pages that no read has used for about 10 s. */
   private static final int PAGE_EXPIRY_MAINTENANCE_COUNT = 10;
 
+  /** Each read checks all deferred ranges, so a write beyond these limits waits for the drain. */
+  private static final int MAX_DEFERRED_WRITE_COUNT = 8;
+
+  private static final int MAX_DEFERRED_RANGE_COUNT = 16;
+
+  /** A deferred write is a second copy of its rows, of at most this fraction of a buffer. */
+  private static final int DEFERRED_BUFFER_FRACTION = 32;
+
   /** The contents at one write: {@code active} over {@code frozen} over {@code base}. */
   private record Layers(BufferVersion active, BufferVersion frozen, BaseSnapshot base) {}
 
@@ -64,6 +77,9 @@ final class BufferedEngine implements ShardEngine {
   private final Object drainLock = new Object();
   private final EmptyRanges emptyRanges = new EmptyRanges();
   private final Set<SuspendableIterator> openIterators = ConcurrentHashMap.newKeySet();
+
+  /** In write order. Each stays until all snapshots that include it read it from RocksDB. */
+  private final List<DeferredWrite> deferredWrites = new CopyOnWriteArrayList<>();
 
   /** The end of the linked list of open snapshots, which is in the order of their writes. */
   private @Nullable LayeredSnapshot newestSnapshot;
@@ -90,18 +106,20 @@ final class BufferedEngine implements ShardEngine {
   @Override
   public void write(List<Mutation> mutations, byte[] state) {
     database.checkOpen();
-    if (mutations instanceof InterleavedMutations interleaved) {
-      writeUnbuffered(interleaved, interleaved.getPointMutations(), state);
-      return;
-    }
-    EncodedMutations encoded = EncodedMutations.of(mutations);
+    EncodedMutations points = selectPointMutations(mutations);
+    int rangeCount = mutations.size() - points.size();
     int bufferBytes = pool.getBufferBytes();
-    if (encoded.hasRangeDelete() || !BufferPool.fitsEmptyBuffer(encoded, bufferBytes)) {
-      writeUnbuffered(encoded, encoded, state);
+    if (!BufferPool.fitsEmptyBuffer(points, bufferBytes)
+        || (rangeCount > 0 && !canDefer(points, rangeCount, bufferBytes))) {
+      writeUnbuffered(mutations, points, state);
       return;
     }
-    while (!tryAppend(encoded, bufferBytes, state)) {
+    List<Mutation> deferred = rangeCount == 0 ? List.of() : List.copyOf(mutations);
+    while (!tryAppend(points, deferred, bufferBytes, state)) {
       drainFrozenBuffer();
+    }
+    if (rangeCount > 0) {
+      drainExecutor.execute(() -> drainInBackground(this::drainDeferredWrites));
     }
   }
 
@@ -196,8 +214,28 @@ final class BufferedEngine implements ShardEngine {
     pageCache.removeAllPages();
   }
 
+  private static EncodedMutations selectPointMutations(List<Mutation> mutations) {
+    if (mutations instanceof InterleavedMutations interleaved) {
+      return interleaved.getPointMutations();
+    }
+    EncodedMutations encoded = EncodedMutations.of(mutations);
+    return encoded.hasRangeDelete()
+        ? EncodedMutations.of(
+            mutations.stream()
+                .filter(mutation -> mutation.kind() != Mutation.Kind.DELETE_RANGE)
+                .toList())
+        : encoded;
+  }
+
+  private boolean canDefer(EncodedMutations points, int rangeCount, int bufferBytes) {
+    return rangeCount <= MAX_DEFERRED_RANGE_COUNT
+        && deferredWrites.size() < MAX_DEFERRED_WRITE_COUNT
+        && points.getPayloadBytes() <= bufferBytes / DEFERRED_BUFFER_FRACTION;
+  }
+
+  /** {@code deferred} is empty, or the point {@code mutations} with their range deletions. */
   private synchronized boolean tryAppend(
-      EncodedMutations mutations, int bufferBytes, byte[] state) {
+      EncodedMutations mutations, List<Mutation> deferred, int bufferBytes, byte[] state) {
     if (current.active().endOffset() > 0
         && !mutations.isEmpty()
         && !current.active().buffer().canAppend(mutations)) {
@@ -217,14 +255,14 @@ final class BufferedEngine implements ShardEngine {
       emptyRanges.excludePuts(mutations);
       if (isDrainPending && buffer.getUsedPercent() >= DRAIN_DELAY_PERCENT) {
         isDrainPending = false;
-        drainExecutor.execute(this::drainInBackground);
+        drainExecutor.execute(() -> drainInBackground(this::drainFrozenBuffer));
       }
     }
-    current =
-        new Layers(
-            new BufferVersion(buffer, endOffset, ++writeNumber, state),
-            current.frozen(),
-            current.base());
+    var version = new BufferVersion(buffer, endOffset, ++writeNumber, state);
+    if (!deferred.isEmpty()) {
+      deferredWrites.add(DeferredWrite.create(deferred, current.active(), version));
+    }
+    current = new Layers(version, current.frozen(), current.base());
     return true;
   }
 
@@ -253,11 +291,19 @@ final class BufferedEngine implements ShardEngine {
     }
   }
 
-  private void drainInBackground() {
+  private static void drainInBackground(Runnable drain) {
     try {
-      drainFrozenBuffer();
+      drain.run();
     } catch (ShardException e) {
       logger.debug("A drain failed; the next flush or full buffer repeats it and reports it", e);
+    }
+  }
+
+  private void drainDeferredWrites() {
+    synchronized (drainLock) {
+      if (!deferredWrites.isEmpty()) {
+        drainBothBuffers();
+      }
     }
   }
 
@@ -280,25 +326,43 @@ final class BufferedEngine implements ShardEngine {
       // A snapshot from before the buffer's first write shares the base that retains the buffer.
       moveSnapshots(createBase(new KeyGaps()), drainedWriteNumber, /* isBufferDrained= */ false);
       while (drainedWriteNumber < frozen.writeNumber()) {
-        BufferVersion version = findNextVersion(frozen);
-        var records = new SortedRecords(version, drainedOffset, pool);
-        database.writeSorted(records, version.state());
-        pageCache.applyWrites(records.getRun());
-        KeyGaps gaps =
-            (drainedOffset == 0 ? getBase().getGaps().selectUsedGaps() : drainedGaps)
-                .excludeWrites(records.getRun());
-        BaseSnapshot base = createBase(gaps);
-        drainedGaps = gaps;
+        BufferVersion version = drainNextWrites(frozen);
+        BaseSnapshot base = createBase(drainedGaps);
         boolean isFinished = version.writeNumber() == frozen.writeNumber();
         drainedWriteNumber = version.writeNumber();
         drainedOffset = isFinished ? 0 : version.endOffset();
         moveSnapshots(base, version.writeNumber(), isFinished);
       }
+      deferredWrites.removeIf(write -> write.getWriteNumber() <= frozen.writeNumber());
       openIterators.forEach(SuspendableIterator::suspend);
       if (shouldFlushAfter(frozen)) {
         database.startFlush();
       }
     }
+  }
+
+  /** Writes one deferred write, or the records until the next or a snapshot. Returns their end. */
+  private BufferVersion drainNextWrites(BufferVersion frozen) {
+    DeferredWrite deferred =
+        deferredWrites.stream()
+            .filter(write -> write.getWriteNumber() > drainedWriteNumber)
+            .findFirst()
+            .filter(write -> write.getWriteNumber() <= frozen.writeNumber())
+            .orElse(null);
+    if (deferred != null && deferred.getWriteNumber() == drainedWriteNumber + 1) {
+      database.write(deferred.mutations(), deferred.version().state());
+      pageCache.removeAllPages();
+      drainedGaps = new KeyGaps();
+      return deferred.version();
+    }
+    BufferVersion version = findNextVersion(deferred == null ? frozen : deferred.previous());
+    var records = new SortedRecords(version, drainedOffset, pool);
+    database.writeSorted(records, version.state());
+    pageCache.applyWrites(records.getRun());
+    drainedGaps =
+        (drainedOffset == 0 ? getBase().getGaps().selectUsedGaps() : drainedGaps)
+            .excludeWrites(records.getRun());
+    return version;
   }
 
   /**
@@ -319,13 +383,13 @@ final class BufferedEngine implements ShardEngine {
     return current.frozen();
   }
 
-  /** Returns the oldest undrained version of {@code frozen} that a snapshot reads, or all of it. */
-  private synchronized BufferVersion findNextVersion(BufferVersion frozen) {
-    BufferVersion version = frozen;
+  /** Returns the oldest undrained version before {@code limit} that a snapshot reads, or that. */
+  private synchronized BufferVersion findNextVersion(BufferVersion limit) {
+    BufferVersion version = limit;
     for (LayeredSnapshot snapshot = newestSnapshot;
         snapshot != null && snapshot.snapshotWriteNumber > drainedWriteNumber;
         snapshot = snapshot.older) {
-      if (snapshot.snapshotWriteNumber < frozen.writeNumber()) {
+      if (snapshot.snapshotWriteNumber < limit.writeNumber()) {
         version = snapshot.layers.active();
       }
     }
@@ -390,6 +454,9 @@ final class BufferedEngine implements ShardEngine {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
+      if (!deferredWrites.isEmpty()) {
+        drainDeletionsOf(new KeyRange(key, KeyLayout.getSuccessor(key)));
+      }
       Layers retained = retainLayers();
       try {
         BufferVersion buffer = retained.active();
@@ -408,6 +475,7 @@ final class BufferedEngine implements ShardEngine {
 
     @Override
     public KeyValueIterator scan(KeyRange range, boolean isReverse) {
+      drainDeletionsOf(range);
       List<KeyRange> parts = emptyRanges.subtractFrom(range, snapshotWriteNumber);
       boolean isQueueOnAllShards =
           !isReverse
@@ -424,6 +492,7 @@ final class BufferedEngine implements ShardEngine {
 
     @Override
     public KeyValueIterator scanWithoutCaching(KeyRange range) {
+      drainDeletionsOf(range);
       return scanLayers(range, false, Snapshot::scanWithoutCaching);
     }
 
@@ -433,6 +502,17 @@ final class BufferedEngine implements ShardEngine {
         if (--openCount == 0) {
           unlink();
           layers.base().getReferences().release();
+        }
+      }
+    }
+
+    /** Afterward the layers include each range deletion of this snapshot within {@code range}. */
+    private void drainDeletionsOf(KeyRange range) {
+      for (DeferredWrite write : deferredWrites) {
+        if (write.getWriteNumber() <= snapshotWriteNumber && write.deletesPartOf(range)) {
+          BlockingHook.prepareToBlock();
+          drainDeferredWrites();
+          return;
         }
       }
     }
