@@ -161,7 +161,7 @@ final class RocksDbSettings implements AutoCloseable {
             "write_buffer_size",
             String.valueOf(sizes.memtableBytes()),
             "max_bytes_for_level_base",
-            String.valueOf(sizes.getBaseLevelBytes(family)),
+            String.valueOf(sizes.getBaseLevelBytes(family, 0)),
             "bottommost_file_compaction_delay",
             String.valueOf(LAST_LEVEL_REWRITE_DELAY.toSeconds()),
             // About 10 bits for each key and prefix. Narrow rows are flushed after each drain.

@@ -40,6 +40,7 @@ final class ShardOptions {
   record FamilyOptions(
       int compactionTrigger,
       long tableBytes,
+      long baseLevelBytes,
       boolean hasWholeFilters,
       boolean isTiered,
       boolean hasFastCompression) {
@@ -48,6 +49,7 @@ final class ShardOptions {
       return new FamilyOptions(
           chooseTrigger(directory, family, family == Family.BUSY),
           sizes.minTableBytes(),
+          sizes.getBaseLevelBytes(family, 0),
           true,
           false,
           false);
@@ -158,6 +160,7 @@ final class ShardOptions {
     return new FamilyOptions(
         chooseTrigger(directory, family, isSmall),
         sizes.getTableBytes(familyBytes),
+        sizes.getBaseLevelBytes(family, familyBytes),
         isSmall || settings.getFilterBudget().shouldWriteWholeFilters(),
         isTiered,
         family == Family.WIDE && hasScatteredWideWrites);
@@ -179,6 +182,7 @@ final class ShardOptions {
     Map<String, String> values = new HashMap<>();
     values.put("level0_file_num_compaction_trigger", String.valueOf(options.compactionTrigger()));
     values.put("target_file_size_base", String.valueOf(options.tableBytes()));
+    values.put("max_bytes_for_level_base", String.valueOf(options.baseLevelBytes()));
     values.put("max_compaction_bytes", String.valueOf(options.getMaxCompactionBytes()));
     values.put(
         "block_based_table_factory",

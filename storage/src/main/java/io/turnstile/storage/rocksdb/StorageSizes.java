@@ -7,8 +7,8 @@ package io.turnstile.storage.rocksdb;
  * @param memtableBytes of one family
  * @param minTableBytes the target size of a file in a small family
  * @param maxTableBytes the target size of a file in a large family
- * @param narrowBaseLevelBytes the most that the first level after level 0 holds, except for wide
- *     rows
+ * @param narrowBaseLevelBytes the most that the first level after level 0 holds in a small family
+ *     of narrow rows
  * @param minMoveBytes the writes to a relation between two steps of its move to another family
  * @param maxBusyBytes the size up to which a relation can count as {@link Family#BUSY}
  * @param minTieredBytes the size from which {@link TieredPicker} compacts the wide rows
@@ -30,6 +30,9 @@ record StorageSizes(
    */
   private static final int MIN_TABLE_COUNT = 128;
 
+  /** A family's base level grows only as far as this fraction of it. */
+  private static final int MIN_BASE_LEVEL_RATIO = 32;
+
   /** {@code memoryBytes} is the budget for a node's memtables and cached blocks. */
   static StorageSizes createForMemory(long memoryBytes) {
     long memtableBytes = Math.clamp(memoryBytes / 48, 1 << 20, 256 << 20);
@@ -43,9 +46,17 @@ record StorageSizes(
         8L << 30);
   }
 
-  /** Each compaction of level 0 rewrites the base level, so that level holds only a few flushes. */
-  long getBaseLevelBytes(Family family) {
-    return family == Family.WIDE ? memtableBytes / 2 : narrowBaseLevelBytes;
+  /**
+   * Each compaction of level 0 rewrites the base level, so that level holds only a few flushes. A
+   * large family has larger ones, which would only pass through a smaller level.
+   */
+  long getBaseLevelBytes(Family family, long familyBytes) {
+    long maxBytes = memtableBytes / 2;
+    return family == Family.WIDE
+        ? maxBytes
+        : Math.max(
+            narrowBaseLevelBytes,
+            Math.min(maxBytes, Long.highestOneBit(familyBytes / MIN_BASE_LEVEL_RATIO)));
   }
 
   /** Returns the target size of a file in a family of {@code familyBytes}. */
