@@ -178,7 +178,9 @@ final class TieredPicker {
     for (; count < Math.min(files.size(), SLICE_FILE_COUNT); count++) {
       TableFile previous = files.get(count - 1);
       TableFile next = files.get(count);
-      if (findOverlapped(lastLevel, previous.lastKey(), next.firstKey()).size() > 2
+      byte[] gapStart = previous.lastKey();
+      byte[] gapEnd = next.firstKey();
+      if (findOverlapped(lastLevel, gapStart, gapEnd).size() > 2
           || isSparse(level, previous)
           || isSparse(level, next)) {
         break;
