@@ -96,6 +96,8 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Compaction that leaves static rows alone](compaction.md)
 - [Compaction, compression and filters](rocksdb-settings.md)
 - [The bytes of a snapshot: packed tokens and dictionaries](stored-bytes.md)
+- [Where a write of `shop` spends its time](shop-account.md)
+- [Range deletions that do not stop the apply](deferred-deletions.md)
 - [Table files at 2 TB, and with many tables](table-files.md)
 - [Row pages: often read ranges without RocksDB](row-pages.md)
 - [Scans over deleted rows](deleted-rows.md)
