@@ -23,9 +23,18 @@ One `COPY` of 2 million rows of 200 random characters, on two nodes with 768 MiB
 Without a publication, three alternating pairs of 6,000 txn/s on that machine took 405 and 404, 425 and 595, and 447 and 435 µs of processor time for each transaction, before and after the change. The 595 includes 186 of compilation. That noise cannot resolve 2%.
 The first description took 10 bytes for each absent type modifier, which is -1 in an unsigned varint; the format test showed it.
 
-## What `log dump` still infers
+## Counts for `log dump`
 
-For a published table it takes names and counts from the decoder. An unpublished table has no row changes, so its counts still come from mutations, stages and the catalog's writes.
-A summary in every commit would make those exact too. It was not built: every commit would pay for it, and the inference has to stay for the logs of released versions.
+For an unpublished table the command at first inferred names and counts from mutations, stages and the catalog's writes. A dozen bugs of this journal came from that, and some cases stayed wrong:
+a range that begins inside a large transaction, and a table that the archive never saw in the catalog.
+
+| Option | Result |
+|---|---|
+| Row changes for every table | Doubles the log |
+| Counts only in large transactions and schema changes | Free for the sale, but an ordinary commit still has no names |
+| Names and counts in every commit | Chosen: 7 bytes and the name for each table, before compression, which are the same in most commits of a batch |
+
+The counts are of changes, not of distinct keys, which a staged transaction cannot know without reading its stages. A savepoint is an index in a list of earlier counts.
+A copy of all counts for each savepoint is simpler, but quadratic for a restore that truncates thousands of tables. The inference stays for the logs of released versions, and `--count-keys` keeps it tested.
 
 **Tests.** `RowChangeLoggingTest` (random savepoints, staging and failovers), `RowChangeFormatTest`, `LogFormatTest`, `PublisherTest`.

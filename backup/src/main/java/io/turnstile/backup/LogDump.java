@@ -25,6 +25,8 @@ public final class LogDump {
    * @param to inclusive
    * @param untilTime exclusive
    * @param minRowCount of one table; clearing a table counts as any number
+   * @param shouldCountKeys whether to count the distinct keys of mutations, even if a commit states
+   *     its counts
    */
   public record Filter(
       LogPosition from,
@@ -33,7 +35,8 @@ public final class LogDump {
       Instant untilTime,
       Optional<String> userName,
       Optional<String> tableName,
-      long minRowCount) {}
+      long minRowCount,
+      boolean shouldCountKeys) {}
 
   /** One record of {@code batch}, with its changes by table name. */
   public record Entry(
@@ -54,7 +57,6 @@ public final class LogDump {
   private final Filter filter;
   private final RowCounter counter;
   private final ChunkReader chunks;
-  private final ChangeCounter changeCounter;
 
   /** The unnamed relations of the records that only {@code tableName} has excluded. */
   private final Set<String> excludedRelations = new TreeSet<>();
@@ -63,7 +65,6 @@ public final class LogDump {
     this.filter = filter;
     counter = new RowCounter(archive);
     chunks = new ChunkReader(archive);
-    changeCounter = new ChangeCounter(chunks);
   }
 
   /**
@@ -121,7 +122,6 @@ public final class LogDump {
     if (time.plus(STAGING_PERIOD).isBefore(filter.sinceTime)) {
       return List.of();
     }
-    changeCounter.countBatch(batch);
     List<Entry> entries = new ArrayList<>();
     long position = batch.getPreviousCursor().position().value();
     for (LogRecord record : batch.decodeRecords()) {
@@ -151,9 +151,12 @@ public final class LogDump {
     if (!(record instanceof LogRecord.Commit commit)) {
       return Map.of();
     }
+    if (batch.canHaveRowChanges() && !filter.shouldCountKeys) {
+      return counter.readLoggedCounts(commit, position);
+    }
     return batch.getEpochMicros() == 0
         ? counter.countVersion1Rows(commit, position)
-        : counter.countRows(commit, position, changeCounter.listTables(position));
+        : counter.countRows(commit, position, commit.userName().isEmpty());
   }
 
   private boolean matchesTables(Map<String, RowCounter.Counts> tables) {

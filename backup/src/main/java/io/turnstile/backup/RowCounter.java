@@ -5,15 +5,17 @@ import io.turnstile.log.Hashes;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogRecord;
 import io.turnstile.log.Mutation;
+import io.turnstile.log.RowChanges;
+import io.turnstile.log.RowChanges.CountKind;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
-import io.turnstile.sql.catalog.Publication;
 import io.turnstile.sql.catalog.TableDefinition;
+import io.turnstile.sql.replication.CountedTable;
 import io.turnstile.transaction.snapshot.Keys;
 import io.turnstile.transaction.staging.Stage;
 import io.turnstile.transaction.staging.StageDirectory;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,8 +28,8 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the rows that each commit changes in each table: from its row changes where the log has
- * them, and otherwise from its mutations. It must see the commits in log order.
+ * Counts the rows that each commit changes in each table: as the commit states them, or for the log
+ * of earlier releases from its mutations. It must see the commits in log order.
  */
 public final class RowCounter {
   /** The changes of one table. */
@@ -35,7 +37,7 @@ public final class RowCounter {
     long writtenRowCount;
     long deletedRowCount;
 
-    /** The insertions among the written rows, if the log has the table's row changes. */
+    /** The insertions among the written rows, if the commit states its counts. */
     OptionalLong insertedRowCount = OptionalLong.empty();
 
     /** Whether all rows were removed uncounted, as by {@code TRUNCATE} or {@code DROP}. */
@@ -169,23 +171,27 @@ public final class RowCounter {
     return false;
   }
 
-  /** Like {@link #countRows(LogRecord.Commit, long, boolean)}, with the commit's row changes. */
-  Map<String, Counts> countRows(
-      LogRecord.Commit commit, long position, Collection<ChangeCounter.TableChanges> logged) {
-    logged.forEach(
-        table -> table.relationIds.forEach(id -> tableNames.addLoggedName(id, table.name)));
-    Map<String, Counts> tables = countRows(commit, position, commit.userName().isEmpty());
-    for (ChangeCounter.TableChanges table : logged) {
-      if (table.isComplete) {
-        Counts counts =
-            tables.values().stream()
-                .filter(inferred -> !Collections.disjoint(inferred.relationIds, table.relationIds))
-                .findFirst()
-                .orElseGet(() -> tables.computeIfAbsent(table.name, _ -> new Counts()));
-        long insertedRowCount = table.getCount(Publication.Operation.INSERT);
-        counts.insertedRowCount = OptionalLong.of(insertedRowCount);
-        counts.writtenRowCount = insertedRowCount + table.getCount(Publication.Operation.UPDATE);
-        counts.deletedRowCount = table.getCount(Publication.Operation.DELETE);
+  /** Returns the counts that a commit of 0.4.0 or later states, by the table's name then. */
+  Map<String, Counts> readLoggedCounts(LogRecord.Commit commit, long position) {
+    Map<String, Counts> tables = new TreeMap<>();
+    RowChanges.visitCounts(
+        ByteBuffer.wrap(commit.rowChanges()),
+        (encodedTable, logged) -> {
+          CountedTable table = CountedTable.decodeTable(encodedTable);
+          tableNames.addLoggedName(table.relationId(), table.name().toString());
+          Counts counts = tables.computeIfAbsent(table.name().toString(), _ -> new Counts());
+          long insertedRowCount = logged[CountKind.INSERT.ordinal()];
+          counts.insertedRowCount =
+              OptionalLong.of(counts.insertedRowCount.orElse(0) + insertedRowCount);
+          counts.writtenRowCount += insertedRowCount + logged[CountKind.UPDATE.ordinal()];
+          counts.deletedRowCount += logged[CountKind.DELETE.ordinal()];
+          counts.isCleared |= logged[CountKind.CLEAR.ordinal()] > 0;
+          counts.otherNames.addAll(tableNames.listOtherNames(table.relationId(), position));
+        });
+    for (Mutation mutation : commit.mutations()) {
+      if (Keys.getRelationId(mutation.key()) == Catalog.RELATION_ID
+          && mutation.kind() != Mutation.Kind.DELETE_RANGE) {
+        getCounts(tables, Catalog.RELATION_ID).addRow(mutation.kind() == Mutation.Kind.DELETE);
       }
     }
     return tables;

@@ -120,11 +120,9 @@ final class TableNames {
         : !entry.name().isEmpty() && position < entry.firstPosition();
   }
 
-  /** Names a relation as the row changes of a commit of the dump do, unless its name is known. */
+  /** Names a relation as the counts of a commit of the dump do. */
   void addLoggedName(long relationId, String name) {
-    if (!hasName(relationId)) {
-      dumpedNames.put(relationId, name);
-    }
+    dumpedNames.put(relationId, name);
   }
 
   /** Treats the relation as an index until a commit of the dump defines it. */

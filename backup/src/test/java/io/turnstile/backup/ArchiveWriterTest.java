@@ -468,7 +468,8 @@ final class ArchiveWriterTest {
             Instant.MAX,
             Optional.empty(),
             Optional.empty(),
-            0),
+            0,
+            false),
         _ -> true,
         _ -> {});
   }

@@ -39,6 +39,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Follows "Undo a mistaken statement" of docs/backup.md, and then loses a majority. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -51,6 +53,7 @@ final class ArchiveTest {
   private final Set<Long> acknowledgedIds = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastId = new AtomicLong();
   private final List<Process> archivers = new ArrayList<>();
+  private String countOption = "--count-keys=false";
   private volatile boolean isSelling = true;
 
   @AfterEach
@@ -180,8 +183,10 @@ final class ArchiveTest {
     waitUntil("the new cluster reports a lag", () -> getArchiveLagSeconds(voter) > 0);
   }
 
-  @Test
-  void dumpSelectsTheCommitsBeforeARenameByEitherName() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dumpSelectsTheCommitsBeforeARenameByEitherName(boolean shouldCountKeys) throws Exception {
+    countOption = "--count-keys=" + shouldCountKeys;
     LocalNode node = testCluster.start(1).getNode(0);
     executeSql(node, "CREATE TABLE payments (id int); INSERT INTO payments VALUES (1), (2), (3)");
     archiveOnce("after-create", "--start-at-end").assertSuccess();
@@ -206,8 +211,11 @@ final class ArchiveTest {
     }
   }
 
-  @Test
-  void dumpSelectsTheCommitsBeforeATruncationByALaterName() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dumpSelectsTheCommitsBeforeATruncationByALaterName(boolean shouldCountKeys)
+      throws Exception {
+    countOption = "--count-keys=" + shouldCountKeys;
     LocalNode node = testCluster.start(1).getNode(0);
     executeSql(node, "CREATE TABLE payments (id int); INSERT INTO payments VALUES (1), (2), (3)");
     executeSql(node, "DELETE FROM payments");
@@ -229,8 +237,11 @@ final class ArchiveTest {
     assertThat(dumpTable("archive", "unrelated", 0)).doesNotContain("deleted=3", "written=5");
   }
 
-  @Test
-  void dumpReportsOnlineSchemaChangesWithTheirUserAndWithoutRows() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dumpReportsOnlineSchemaChangesWithTheirUserAndWithoutRows(boolean shouldCountKeys)
+      throws Exception {
+    countOption = "--count-keys=" + shouldCountKeys;
     LocalNode node = testCluster.start(1).getNode(0);
     executeSql(node, "CREATE TABLE payments (id int); INSERT INTO payments VALUES (1), (2), (3)");
     for (String statement :
@@ -248,6 +259,7 @@ final class ArchiveTest {
                       "dump",
                       "--archive=" + getPath("archive"),
                       "--user=turnstile",
+                      countOption,
                       "--from=" + fromPosition)
                   .assertSuccess())
           .as(statement)
@@ -263,8 +275,10 @@ final class ArchiveTest {
     assertThat(dumpTable("archive", "payments", 0)).containsOnlyOnce("payments cleared");
   }
 
-  @Test
-  void dumpFromInsideAnOnlinePrimaryKeyReportsNoRows() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dumpFromInsideAnOnlinePrimaryKeyReportsNoRows(boolean shouldCountKeys) throws Exception {
+    countOption = "--count-keys=" + shouldCountKeys;
     LocalNode node = testCluster.start(1).getNode(0);
     for (String name : List.of("payments", "orders")) {
       executeSql(node, "CREATE TABLE " + name + " (id int, token int UNIQUE)");
@@ -279,7 +293,12 @@ final class ArchiveTest {
 
     for (long position = startPosition; position <= endPosition; position++) {
       assertThat(
-              runCommand("log", "dump", "--archive=" + getPath("archive"), "--from=" + position)
+              runCommand(
+                      "log",
+                      "dump",
+                      "--archive=" + getPath("archive"),
+                      "--from=" + position,
+                      countOption)
                   .assertSuccess())
           .as("fromPosition=%d", position)
           .contains("payments written=2", "orders cleared")
@@ -375,6 +394,8 @@ final class ArchiveTest {
         """);
     archiveOnce("archive").assertSuccess();
 
+    assertThat(dumpTable("archive", "payments", 0)).contains("payments written=10020 deleted=10");
+    countOption = "--count-keys";
     assertThat(dumpTable("archive", "payments", 0)).contains("payments written=4990 deleted=10");
   }
 
@@ -394,7 +415,34 @@ final class ArchiveTest {
         """);
     archiveOnce("archive").assertSuccess();
 
+    assertThat(dumpTable("archive", "payments", 0))
+        .contains("payments written=4900 inserted=4900 deleted=5010");
+    countOption = "--count-keys";
     assertThat(dumpTable("archive", "payments", 0)).contains("payments written=4890 deleted=110");
+  }
+
+  @Test
+  void dumpOfOneCommitNeedsNoEarlierLogAndNoStoredNames() throws Exception {
+    LocalNode node = testCluster.start(1).getNode(0);
+    executeSql(node, "CREATE TABLE payments (id int PRIMARY KEY, note text); CREATE TABLE old ()");
+    executeSql(
+        node,
+        """
+        BEGIN; INSERT INTO payments SELECT generate_series(1, 3000), repeat('a', 5000);
+        SAVEPOINT s; DELETE FROM payments; TRUNCATE payments; ROLLBACK TO s; DROP TABLE old; COMMIT""");
+    archiveOnce("archive").assertSuccess();
+    String position =
+        dumpTable("archive", "payments", 0).lines().toList().getLast().strip().split(" ", 2)[0];
+
+    assertThat(
+            runCommand(
+                    "log",
+                    "dump",
+                    "--data-dir=" + node.getDataDirectory(),
+                    "--from=" + position,
+                    "--to=" + position)
+                .assertSuccess())
+        .contains("; old cleared; payments written=3000 inserted=3000; pg_catalog ");
   }
 
   private String dumpTable(String archiveName, String tableName, long fromPosition) {
@@ -403,6 +451,7 @@ final class ArchiveTest {
             "dump",
             "--archive=" + getPath(archiveName),
             "--table=" + tableName,
+            countOption,
             "--from=" + fromPosition)
         .assertSuccess();
   }

@@ -18,6 +18,7 @@ import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -395,15 +396,21 @@ class BackupTest {
     // Like an archive that begins after the tables were created, this dump has no former names.
     Files.delete(directory.resolve("archive/table-names"));
     for (String table : List.of("account", "transfer")) {
-      assertThat(
+      Function<Boolean, String> dump =
+          shouldCountKeys ->
               runCommand(
                       "log",
                       "dump",
                       "--archive=" + directory.resolve("archive"),
                       "--from=" + firstPosition,
                       "--table=" + table,
-                      "--min-rows=1000")
-                  .assertSuccess())
+                      "--min-rows=1000",
+                      "--count-keys=" + shouldCountKeys)
+                  .assertSuccess();
+      assertThat(dump.apply(false))
+          .containsOnlyOnce(table + " cleared")
+          .doesNotContain("relation-");
+      assertThat(dump.apply(true))
           .containsOnlyOnce("(possibly " + table)
           .contains("--table has excluded records of relation-");
     }

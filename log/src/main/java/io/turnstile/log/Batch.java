@@ -220,7 +220,8 @@ public final class Batch {
     return epochMicros;
   }
 
-  private boolean canHaveRowChanges() {
+  /** Returns whether the format has {@link RowChanges}, so that a commit without any has none. */
+  public boolean canHaveRowChanges() {
     return bytes[0] >= 3;
   }
 

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,17 @@ public final class RowChanges {
    */
   public record ChunkHeader(long stageId, long chunkIndex) {}
 
+  /** What a commit counts for each table, published or not. The ordinal is the format. */
+  public enum CountKind {
+    INSERT,
+    UPDATE,
+    DELETE,
+    /** The removal of all rows, which are not counted. */
+    CLEAR;
+
+    public static final int COUNT = values().length;
+  }
+
   /** Receives the entries of a block in the order of the transaction's statements. */
   public interface Visitor<TableT> {
     /** Returns what {@link #visitChange} receives for the block's changes of that table. */
@@ -66,7 +78,7 @@ public final class RowChanges {
 
   /** Encodes one block. Not thread-safe. */
   public static final class Builder {
-    private final BinaryWriter output = new BinaryWriter(512);
+    private final BinaryWriter output = new BinaryWriter(128);
     private final Map<Table, Integer> indexesByTable = new HashMap<>();
     private int changeCount;
 
@@ -78,6 +90,21 @@ public final class RowChanges {
       output.writeByte(CHUNK_TAG);
       output.writeLong(header.stageId);
       output.writeVarLong(header.chunkIndex);
+    }
+
+    /** Precedes all other entries. {@code counts} is indexed by {@link CountKind}. */
+    public void addCounts(Table table, long[] counts) {
+      long anyCount = 0;
+      for (long count : counts) {
+        anyCount |= count;
+      }
+      if (anyCount != 0) {
+        output.writeByte(COUNTS_TAG);
+        output.writeBytes(table.bytes);
+        for (long count : counts) {
+          output.writeVarLong(count);
+        }
+      }
     }
 
     public void addChange(Change change) {
@@ -122,6 +149,7 @@ public final class RowChanges {
   private static final int CHANGE_TAG = 1;
   private static final int CHUNK_TAG = 2;
   private static final int STAGE_TAG = 3;
+  private static final int COUNTS_TAG = 4;
 
   private RowChanges() {}
 
@@ -131,8 +159,22 @@ public final class RowChanges {
     return reader.readUnsignedByte() == CHUNK_TAG ? readChunkHeader(reader) : null;
   }
 
-  /** Consumes {@code block}. */
+  /** Consumes the counts at the start of {@code block}. Only a published table has more. */
+  public static void visitCounts(ByteBuffer block, BiConsumer<Table, long[]> visitor) {
+    while (block.hasRemaining() && block.get(block.position()) == COUNTS_TAG) {
+      var reader = new BinaryReader(block.duplicate());
+      reader.skipBytes(1);
+      var table = new Table(reader.readBytes());
+      long[] counts = new long[CountKind.COUNT];
+      Arrays.setAll(counts, _ -> reader.readVarLong());
+      block.position(block.limit() - reader.getRemainingBytes());
+      visitor.accept(table, counts);
+    }
+  }
+
+  /** Consumes {@code block}, and ignores its counts. */
   public static <TableT> void visitEntries(ByteBuffer block, Visitor<TableT> visitor) {
+    visitCounts(block, (_, _) -> {});
     var reader = new BinaryReader(block);
     List<TableT> tables = new ArrayList<>();
     while (reader.getRemainingBytes() > 0) {

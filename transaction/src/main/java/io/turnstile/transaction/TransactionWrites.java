@@ -20,6 +20,11 @@ public interface TransactionWrites {
   void addRowChange(RowChanges.Change change);
 
   /**
+   * Counts a change that was just written. The commit logs the counts, and a rollback undoes them.
+   */
+  void countRowChange(RowChanges.Table table, RowChanges.CountKind kind);
+
+  /**
    * Bounds memory during a large statement, and should follow every row written. If the writes
    * since the last savepoint are large, it moves them into the replicated store, where they stay
    * invisible until commit. The future is usually complete. If it fails, so does {@link

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -100,6 +101,8 @@ final class RowChangeLoggingTest {
             new RowChanges.Change(
                 new RowChanges.Table(encodeValue(number % 3)), encodeValue(number)));
         cluster.simulation.await(transaction.stageWritesIfNeeded());
+        transaction.countRowChange(
+            new RowChanges.Table(encodeValue(number % 3)), RowChanges.CountKind.UPDATE);
         numbers.add(number);
       }
     }
@@ -121,8 +124,18 @@ final class RowChangeLoggingTest {
         ByteBuffer block = ByteBuffer.wrap(commit.rowChanges());
         RowChanges.ChunkHeader header = RowChanges.findChunkHeader(block);
         numbers = new ArrayList<>();
+        Map<Long, Long> countsByTable = new HashMap<>();
+        RowChanges.visitCounts(
+            block,
+            (table, counts) ->
+                countsByTable.put(
+                    decodeTable(table), counts[RowChanges.CountKind.UPDATE.ordinal()]));
         RowChanges.visitEntries(block, this);
         if (header == null) {
+          assertThat(countsByTable)
+              .isEqualTo(
+                  numbers.stream()
+                      .collect(Collectors.groupingBy(number -> number % 3, Collectors.counting())));
           transactions.add(numbers);
         } else {
           directory.requireOpenStages(Set.of(header.stageId()));

@@ -147,6 +147,10 @@ public final class ChangeDecoder {
     @Override
     public void visitRowChanges(byte[] bytes, int start, int length) {
       ByteBuffer block = ByteBuffer.wrap(bytes, start, length);
+      RowChanges.visitCounts(block, (_, _) -> {});
+      if (!block.hasRemaining()) {
+        return;
+      }
       RowChanges.ChunkHeader header = RowChanges.findChunkHeader(block);
       if (header != null) {
         chunksByStageId

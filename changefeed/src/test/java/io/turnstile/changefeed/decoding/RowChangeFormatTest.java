@@ -14,6 +14,7 @@ import io.turnstile.sql.catalog.Publication.Operation;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.TableReplication;
+import io.turnstile.sql.replication.CountedTable;
 import io.turnstile.sql.replication.Lsns;
 import io.turnstile.sql.replication.PublishedTable;
 import io.turnstile.sql.replication.RowChange;
@@ -66,6 +67,9 @@ final class RowChangeFormatTest {
             encoder.encodeRowChange(new Object[] {1L, null, "a"}, new Object[] {2L, null, "b"}));
     assertThat(HEX.formatHex(change.table().getBytes())).isEqualTo(TABLE);
     assertThat(HEX.formatHex(change.bytes())).isEqualTo(KEY_UPDATE);
+    var counts = new RowChanges.Builder();
+    counts.addCounts(CountedTable.encodeTable(table), new long[] {1, 300, 2, 0});
+    assertThat(HEX.formatHex(counts.toByteArray())).isEqualTo("040311017401ac020200");
 
     assertThat(PublishedTable.decode(new RowChanges.Table(HEX.parseHex(TABLE))).columns())
         .containsExactly(

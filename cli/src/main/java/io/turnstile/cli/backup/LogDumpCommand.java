@@ -108,6 +108,12 @@ public final class LogDumpCommand implements Callable<Integer> {
   private boolean shouldPrintRows;
 
   @Option(
+      names = "--count-keys",
+      fallbackValue = "true",
+      description = "Count distinct keys instead of changes, as for the log of 0.3.1 and earlier.")
+  private boolean shouldCountKeys;
+
+  @Option(
       names = "--format",
       paramLabel = "table|json",
       description = "Default: table. JSON is one object per line.")
@@ -142,7 +148,8 @@ public final class LogDumpCommand implements Callable<Integer> {
             untilTime,
             Optional.ofNullable(userName),
             Optional.ofNullable(tableName),
-            minRowCount);
+            minRowCount,
+            shouldCountKeys);
     try {
       LogDump.visitEntries(
           archive,

@@ -1,5 +1,6 @@
 package io.turnstile.sql.ddl;
 
+import io.turnstile.log.RowChanges;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
@@ -36,6 +37,7 @@ import io.turnstile.sql.parser.StoredText;
 import io.turnstile.sql.planner.ExpressionResolver;
 import io.turnstile.sql.planner.LiteralContext;
 import io.turnstile.sql.planner.TablePlanner;
+import io.turnstile.sql.replication.CountedTable;
 import io.turnstile.sql.type.TimeZoneDatabase;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
@@ -411,7 +413,13 @@ public final class SchemaEditor {
           writer.checkRow(frame, row);
           writer.insertRow(frame, row);
         });
-    oldTable.indexes().forEach(catalog::deleteIndexEntries);
+    deleteAllRows(oldTable);
+  }
+
+  /** Deletes the rows and the index entries of {@code table}. */
+  void deleteAllRows(TableDefinition table) {
+    table.indexes().forEach(catalog::deleteIndexEntries);
+    transaction.countRowChange(CountedTable.encodeTable(table), RowChanges.CountKind.CLEAR);
   }
 
   private static boolean isAnyColumnUsed(

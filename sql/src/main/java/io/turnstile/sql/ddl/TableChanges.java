@@ -279,7 +279,7 @@ final class TableChanges {
 
   void truncateTable(TableDefinition table, Truncate truncate) {
     // New relation IDs make every concurrent user of the table conflict on its definition.
-    table.indexes().forEach(catalog::deleteIndexEntries);
+    editor.deleteAllRows(table);
     editor.assignNewRelationIds(table);
     new PublicationChanges(editor).logTruncation(table, truncate);
   }
@@ -292,8 +292,8 @@ final class TableChanges {
     for (ObjectName name : names) {
       TableDefinition table = catalog.getTable(name);
       constraints.dropReferences(table, (_, _) -> true, isCascade, "table " + name);
+      editor.deleteAllRows(table);
       for (IndexDefinition index : table.indexes()) {
-        catalog.deleteIndexEntries(index);
         if (index.kind() != IndexDefinition.Kind.ROW_ID) {
           catalog.deleteEntry(table.getIndexName(index));
         }

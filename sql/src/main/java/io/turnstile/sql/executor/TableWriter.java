@@ -1,11 +1,14 @@
 package io.turnstile.sql.executor;
 
+import io.turnstile.log.RowChanges;
+import io.turnstile.log.RowChanges.CountKind;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.encoding.IndexCodec;
 import io.turnstile.sql.encoding.RowCodec;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
+import io.turnstile.sql.replication.CountedTable;
 import io.turnstile.sql.replication.RowChangeEncoder;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +35,7 @@ public final class TableWriter {
   private final ForeignKeyEnforcer foreignKeys;
   private final @Nullable TableWriter pendingWriter;
   private final @Nullable RowChangeEncoder changeEncoder;
+  private final RowChanges.Table countedTable;
 
   /**
    * Creates a writer.
@@ -62,6 +66,7 @@ public final class TableWriter {
     this.indexes = indexes;
     this.foreignKeys = foreignKeys;
     this.changeEncoder = RowChangeEncoder.createIfPublished(table);
+    this.countedTable = CountedTable.encodeTable(table);
   }
 
   public TableDefinition getTable() {
@@ -136,6 +141,13 @@ public final class TableWriter {
       Frame frame, @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
     frame.getWrites().requireWritable(table);
     frame.getServices().statistics().recordWrite(table);
+    frame
+        .getTransaction()
+        .countRowChange(
+            countedTable,
+            oldRow == null
+                ? CountKind.INSERT
+                : newRow == null ? CountKind.DELETE : CountKind.UPDATE);
     if (changeEncoder != null) {
       frame.getWrites().addRowChange(changeEncoder, oldRow, newRow);
     }

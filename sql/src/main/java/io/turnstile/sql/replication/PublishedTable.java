@@ -97,15 +97,6 @@ public record PublishedTable(
     return new ObjectName(schemaName, name);
   }
 
-  /** Returns whether the log has the table's changes of every kind. */
-  public boolean hasAllOperations() {
-    return publications.stream()
-            .flatMap(publication -> publication.operations().stream())
-            .distinct()
-            .count()
-        == Publication.Operation.values().length;
-  }
-
   public static PublishedTable decode(RowChanges.Table table) {
     return DERIVED_CODEC.decode(table.getBytes());
   }

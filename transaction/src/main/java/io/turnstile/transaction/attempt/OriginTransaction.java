@@ -159,6 +159,11 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public void countRowChange(RowChanges.Table table, RowChanges.CountKind kind) {
+    writes.getRowCounts().addChange(table, kind);
+  }
+
+  @Override
   public CompletableFuture<Void> stageWritesIfNeeded() {
     if (!writes.shouldStageStatement(memory)) {
       return DONE;

@@ -43,6 +43,7 @@ final class WriteSet implements AutoCloseable {
     private final long bufferedBytes;
     private @Nullable Mark previous;
     private boolean isReleased;
+    private int rowCountSavepoint;
 
     private Mark(
         int layerIndex,
@@ -89,6 +90,7 @@ final class WriteSet implements AutoCloseable {
   private final TransactionLimits limits;
   private final ReadSet reads;
   private final DeletedRanges deletedRanges;
+  private final RowCounts rowCounts = new RowCounts();
   private final List<Layer> layers =
       new ArrayList<>(List.of(new Layer(null, new VersionedWrites())));
 
@@ -196,6 +198,7 @@ final class WriteSet implements AutoCloseable {
         older = older.previous) {
       statementStart.previous = older.previous;
     }
+    int rowCountSavepoint = rowCounts.createSavepoint(statementStart.previous == null);
     statementStart =
         new Mark(
             layers.size() - 1,
@@ -205,6 +208,7 @@ final class WriteSet implements AutoCloseable {
             keyLockCount,
             bufferedBytes,
             statementStart);
+    statementStart.rowCountSavepoint = rowCountSavepoint;
     return statementStart;
   }
 
@@ -244,6 +248,7 @@ final class WriteSet implements AutoCloseable {
     }
     removedLayers.clear();
     getTopBuffer().rollbackTo(mark.writeVersion);
+    rowCounts.rollbackTo(mark.rowCountSavepoint);
     updateBufferedBytes();
     statementStart = mark;
     totalWriteCount = mark.writeCount;
@@ -258,6 +263,10 @@ final class WriteSet implements AutoCloseable {
   Stream<byte[]> findWrittenKeys(long relationId) {
     KeyRange range = Keys.getRelationRange(relationId);
     return layers.stream().flatMap(layer -> layer.buffer().getWrittenKeys(range).stream());
+  }
+
+  RowCounts getRowCounts() {
+    return rowCounts;
   }
 
   DeletedRanges getDeletedRanges() {
@@ -413,7 +422,7 @@ final class WriteSet implements AutoCloseable {
       }
       layer.buffer().getMutations().forEach(mutation -> plan.addLogicalWrite(mutation, stageIds));
     }
-    if (hasStages() || getTopBuffer().hasRowChanges()) {
+    if (hasStages() || getTopBuffer().hasRowChanges() || !rowCounts.isEmpty()) {
       plan.setRowChanges(encodeRowChanges());
     }
     if (!stageIds.isEmpty()) {
@@ -427,6 +436,7 @@ final class WriteSet implements AutoCloseable {
 
   private byte[] encodeRowChanges() {
     var block = new RowChanges.Builder();
+    rowCounts.addTo(block);
     for (Layer layer : layers) {
       if (layer.staged() != null) {
         layer.staged().addRowChangesTo(block);
