@@ -44,3 +44,14 @@ A new kind of schema statement needs a superuser unless it says otherwise. Subsc
 
 A second certificate, for client authentication only, whose connections reach a list of methods. `slots.change` could drop a change feed's slot, so archivers have a
 narrower method. The token that adds a socket to a log connection came from a predictable generator, which was harmless only while all peers were equal.
+
+## Results
+
+Reads of the store for one prepared statement, averaged over 2,000 transactions of one client. Each write has a log position of its own here, which is the worst case for `SharedKey`.
+
+| Statement | Before schemas and roles | A user of the file | A role |
+|---|---|---|---|
+| Read a seat | 2 | 2 | 2 |
+| Update a seat; add to a counter | 3 | 3 | 4 |
+
+The writes allocate 8.7 to 9.1 KB before, and 8.6 to 8.9 KB after, for either kind of user.

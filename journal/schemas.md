@@ -45,3 +45,9 @@ CPU milliseconds for one query, with tables of 20 columns and `--memory 1GiB`. T
 | `information_schema.columns` of one table | 3.9 | 2.2 |
 
 `CatalogLookupTest` requires equal read counts at two sizes. `LIKE` and `~`, which JDBC's metadata and psql's `\d` use for their first query, still read the whole catalog.
+
+`pg_dump` of such tables, each with a sequence, two indexes and a grant; the second of two runs on one node with `--memory 1GiB`:
+
+| Tables | 500 | 2,500 | 5,000 |
+|---|---|---|---|
+| CPU seconds of the SQL threads | 1.6 | 5.8 | 11.9 |
