@@ -57,7 +57,7 @@ class BasicAuthenticatorTest {
     assertThat(authenticate("reader:other")).contains(FileRole.ADMIN);
     users = List.of();
     assertThat(authenticate("reader:other")).isEmpty();
-    assertThat(failedUserNames).containsExactly("reader", "reader");
+    assertThat(failedUserNames).containsExactly("reader", "");
   }
 
   @Test
