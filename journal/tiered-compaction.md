@@ -47,6 +47,27 @@ Commit 8b6d8212 has the first version. Below 8 GiB in a shard there are too few 
 
 The cost is about ten sorted runs instead of seven, or three more filter probes in a lookup; that was not timed. Nothing has run on a real shard of that size.
 
+## The later hours
+
+With [packed rows](stored-bytes.md) an order has 332 bytes instead of 400. `-Dstatistics=true` then showed that **the narrow family was nearly half of the compacted bytes**, and two thirds of the CPU time: 50 flushed bytes became 780.
+Each row is one run with the same trigger for level 0, in bytes compacted for a write.
+
+| Variant | Hours 15 to 60 | Hours 15 to 85 | Files that survive an hour, 15 to 60 |
+|---|---|---|---|
+| Packed rows alone | 1,780 | 1,730 | 94.7% |
+| And 32 levels, a sweep that keeps its position, and for narrow rows a base level of 128 MiB and a multiplier of 8 | 1,540 | 1,600 | 95.0% |
+| The same with a base level of 512 MiB | 1,660 | 1,700 | 95.0% |
+| With 128 MiB, and sparse slices skipped (and LZ4 in the runs) | 1,520 | 1,510 | 95.2% |
+| **The same with the multiplier of 10** | 1,550 | 1,510 | 95.0% |
+
+Three runs of the final code, whose triggers differ as those of shards do, gave 1,470, 1,550 and 1,570. At a scale of 64, where a file's metadata matters less, one gave 1,505. **So 1.5 KB is met only in part, and 97% is missed**, for the reason in the roofline.
+
+- **The base level** of 32 MiB was a third of the six flushes that enter it, so every row passed through it and merged with a level ten times as large. It now grows with the family. The multiplier stays, because a smaller one leaves more dead rows for joiners to copy.
+- **The runs ascend.** A new run lies above all older ones, and no file can be moved down, so each final run uses up a level. With 20 levels one run reached level 1 after 50 hours, and then merged its five newest runs again and again: up to 1,950 bytes a write for those merges alone.
+  All runs are now merged into the deepest level at that point, and 32 levels make it rare. The sweep keeps its position across that merge.
+- **Sparse slices.** The file that spans from the last refunded order to the newest appended one cost up to 6,500 bytes a write in its hour. A slice must now hold half of the runs' mean share, and the skipped files are merged with each other.
+- A larger `max_compaction_bytes` for narrow rows (1,490 bytes instead of 800) and `kOldestSmallestSeqFirst` (no change) did not help. Tiers for narrow rows would halve their bytes by calculation, but double the seeks of every index scan.
+
 ## Wrong guesses
 
 - **Trivial moves.** Leveled compaction already moves appended rows after one rewrite. The Java binding cannot move a chosen file, so tiers rewrite them twice, and still win.
