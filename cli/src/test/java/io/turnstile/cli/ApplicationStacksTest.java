@@ -41,7 +41,7 @@ final class ApplicationStacksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"typeorm", "drizzle"})
+  @ValueSource(strings = {"typeorm", "drizzle", "kysely"})
   void nodeOrmMigratesAndQueries(String ormName) throws Exception {
     TestCluster.requireProgram("test -d " + SCRIPT_DIRECTORY.resolve("node_modules/typeorm"));
     assertThat(clients.runSuccessfully("node", SCRIPT_DIRECTORY + "/check_node_orms.js", ormName))
