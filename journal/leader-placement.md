@@ -148,3 +148,10 @@ The prober took under 32 commits a second as idle. A leader with 400 ms of delay
 | **Any commit in the last 2 s** | Chosen. Below 32 commits a second, 20 ms are added to both latencies, as during a join, so the sleep states of quiet machines move nothing. |
 
 Two seconds are four windows, and a transfer needs six, so a single write causes none. A lightly loaded voter now sends 40 pings a second. `LeaderStabilityTest` has both cases.
+
+## A join hid a starved leader
+
+While [64 replicas joined](time-account.md#two-hundred-joiners) on separate machines, the leader's host began to withhold 3 to 4 of its 8 cores. Its latency was 16 ms against 2.6 to 3.0 on the followers, and all twelve nodes fell 6 s behind the sale.
+The 20 ms that a join added to both latencies kept it leading for 36 s; it handed over in the second in which the last joiner served.
+
+That term was a guess: the sequencer is no source while another node serves, so a copy does not slow it unless a joiner shares its host. It now applies only then.

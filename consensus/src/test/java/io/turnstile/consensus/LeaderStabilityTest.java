@@ -34,8 +34,20 @@ final class LeaderStabilityTest {
   }
 
   @Test
-  void staysWhenAJoinSlowsTheLeader() {
+  void movesOffASlowLeaderWhileNodesJoinOnOtherHosts() {
     cluster.joinerNodeIds.add(4);
+    cluster.addNode("a");
+    startLoad();
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    cluster.addedDelays.put(firstLeader.nodeId, Duration.ofMillis(6));
+    cluster.simulation.runFor(Duration.ofSeconds(15));
+    assertThat(cluster.waitForLeader()).isNotSameAs(firstLeader);
+  }
+
+  @Test
+  void staysWhenAJoinerOnItsHostSlowsTheLeader() {
+    cluster.joinerNodeIds.add(4);
+    cluster.hostsByNodeId.put(4, TestCluster.getAddress(firstLeader.nodeId).host());
     cluster.addNode("a");
     cluster.addedDelays.put(firstLeader.nodeId, Duration.ofMillis(6));
     startLoad();

@@ -56,6 +56,9 @@ final class TestCluster {
   /** The members that do not serve yet. */
   final Set<Integer> joinerNodeIds = new HashSet<>();
 
+  /** The host that the view states for a node, instead of its own. */
+  final Map<Integer, String> hostsByNodeId = new HashMap<>();
+
   List<Integer> voterNodeIds = List.of(1);
   LogPosition viewPosition = LogPosition.ZERO;
   boolean isTailEnabled = true;
@@ -333,7 +336,8 @@ final class TestCluster {
     List<Member> members = new ArrayList<>();
     zones.forEach(
         (nodeId, zone) -> {
-          Address address = getAddress(nodeId);
+          var address =
+              new Address(hostsByNodeId.getOrDefault(nodeId, getAddress(nodeId).host()), nodeId);
           members.add(
               new Member(
                   nodeId,

@@ -1,6 +1,5 @@
 package io.turnstile.consensus.voters;
 
-import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -28,7 +27,7 @@ public final class LeaderSelector {
   /** Added to both latencies, so that a ratio of small ones counts for little. */
   private static final long BASE_MICROS = 1000;
 
-  /** Applies where the work of a join, or of another node on the same host, can be the cause. */
+  /** Applies where the work of a joiner or of the other voter on the same host can be the cause. */
   private static final long DISTURBED_BASE_MICROS = 20_000;
 
   /** Covers four terms of the longest backoff, which thus lasts while its cause does. */
@@ -116,8 +115,10 @@ public final class LeaderSelector {
   }
 
   private boolean isDisturbed(Membership view, int otherNodeId) {
-    return view.members().stream().anyMatch(Member::isJoining)
-        || findHost(view, nodeId).equals(findHost(view, otherNodeId));
+    Optional<String> host = findHost(view, nodeId);
+    return view.members().stream()
+        .filter(member -> member.isJoining() || member.nodeId() == otherNodeId)
+        .anyMatch(member -> host.equals(Optional.of(member.getPeerAddress().host())));
   }
 
   private double getScore(int otherNodeId) {
