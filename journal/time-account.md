@@ -53,3 +53,52 @@ and they never waited for a peer. Being late also gave them more work: they repl
 A joiner must hold every byte, so a slow one's work cannot move to another. Each needs less to do: of a fast joiner's 83 CPU seconds, 31 are not the copy.
 
 **The replicas then wait.** A strict read takes 16 to 18 ms on a new replica, at a round trip of 3 ms, so its 64 readers fall behind 3,333 reads a second with idle cores.
+
+Two more runs of that code took 35.3 and 28.9 s, with half of the joiners serving at 27.0 and 26.2 s. Other machines were last each time: the hosts' other tenants come and go within a minute.
+
+## Tried on half of the joiners
+
+The third run gave the joiners four combinations of two switches, five machines each. CPU seconds of one joiner, as medians:
+
+| Switch | On | Off | Verdict |
+|---|---|---|---|
+| A file connection's reader wakes once for each chunk (`49d3d4db`): its threads | 11.3; 9.8 | 11.4; 10.8 | Removed. A sixth of those threads' samples were in the scheduler, but on a busy joiner the packets already queue up between two wake-ups |
+| The warm-up: compilers and statements | 11.7 | 8.1 | Kept: it is work that the first clients would wait for |
+
+Nineteen of them served between 25.9 and 27.1 s, whatever their switches. Fast joiners upload more instead of finishing earlier, so **the twenty share one pool of processors**, and a CPU second saved on each is a third of a second.
+
+Not built, by calculation:
+
+- **Uploads by the existing nodes,** which have four idle cores each. A joiner that uploaded 1 GB spent 26 CPU seconds in the tunnels, and one that uploaded 8 GB spent 31: receiving is the cost. The last joiners upload nothing anyway.
+- **A second pass over the changed files instead of replaying the log.** Apply is 5% of a typical joiner's CPU, and the pass would add its own fixed seconds.
+- **One parse of the log for several catching-up shards.** It would save at most 5 of a slow joiner's 110 to 200 CPU seconds.
+
+## Second account: `bc2bd24e`, one run
+
+After [smaller rows](stored-bytes.md) and [later optimization](compiler-cost.md), on the same machines:
+
+| | Half | 90% | Last |
+|---|---|---|---|
+| Process start | 1.2 | 1.6 | 2.4 |
+| Copy | 21.5 | 24.5 | 37.5 |
+| First read | **21.8** | 25.1 | **38.7** |
+
+The limit was **13.1 s**, for 6,319 MB at 486 MB/s. The first eighteen were busy on 72% of their cores, lost 12% to their hosts and idled on 17%. The last used the same 66 CPU seconds as they did,
+and its host withheld another 74. Write p50 was 9.6 ms and p99 494 ms, against 6.5 and 31 in the control: for five seconds all nodes were slow, while the leader's host withheld a core on average.
+The run missed the offered rate after the joins, when two nodes lost 3 to 4.5 cores.
+
+## Two hundred joiners
+
+`bc2bd24e` again, with the same twelve nodes and sale, and joiners of **two cores**. One run each. Every history was right, no write was refused, `verify` agreed on up to 212 nodes, and the existing nodes uploaded 1.02 to 1.03 copies.
+
+| Joiners | Snapshot | Limit | Copy ends: half, 90%, last | First read: half, 90%, last | Write p99: control, joins |
+|---|---|---|---|---|---|
+| 20 | 7.0 GB | 28.1 s | | 69.9, 72.5, **77.3 s** | 1,630, 475 ms |
+| 64 | 6.7 GB | 27.4 s | 68.6, 77.0, 90.3 s | 73.5, 86.8, **116.0 s** | 149, 21,234 ms; the rate was missed |
+| 200 | 6.5 GB | 28.1 s | 68.9, 79.1, 94.2 s | 75.8, 91.0, **116.9 s** | 31, 96 ms |
+
+The typical joiner of 200 is 8% later than that of twenty, and the last 51%; **the target for 64 is 25%**. The first 180 were busy on 81% of their cores, lost 17% to their hosts, and idled on 2%. So the relaying scales, and two cores are too few.
+The runs found two hard cases:
+
+- **A late joiner replays more.** Groups share snapshots, so the last joiner installed shards that were 40 s old, and then caught up for 30 to 41 s at less than twice the log's rate. Flushes, compaction and the warm-up took over half of its node's CPU meanwhile.
+- **[A join hid a starved leader](leader-placement.md#a-join-hid-a-starved-leader),** which is the p99 of the second row.
