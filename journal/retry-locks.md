@@ -34,8 +34,17 @@ declaration to the common key prefix instead.
 | Uniform keys, before | 175 | 759; 0.30 | 694; 0.93 | |
 | Uniform keys, after | 189 | 791; 0.29 | 837; 0.43 | |
 
-The later build also has faster scans and [fewer lock waits](#write-locks-without-a-wait), which explains its single client. **Many clients get 0.90 to 0.98 of one client's rate, not all of it.**
+The later build also has faster scans and [fewer lock waits](#write-locks-without-a-wait), which explains its single client. **In those rounds, many clients get 0.90 to 0.98 of one client's rate, not all of it.**
 A client that has just committed tries without locks, beside the next retry. If it wins, the queue waits for the retry's refusal and refresh too.
+
+With TLS and runs of 10 s from a new cluster on, alternating with PostgreSQL 15 at `SERIALIZABLE` (quorum commit, no TLS):
+
+| Clients | 1 | 8 | 32 |
+|---|---|---|---|
+| Turnstile | 125, 184, 202 | 184, 199, 211 | 175, 191, 195 |
+| PostgreSQL | 366, 396 | 411, 379 | 292, 286 |
+
+The compiler's progress favors the later runs of each round. **That is a half to two thirds of PostgreSQL's rate**, for [the reasons below](#why-one-client-is-slower-than-postgresql).
 
 ## One rule for cycles
 
@@ -62,7 +71,7 @@ revoked would have created it again before its waiter ran, without end. And a lo
 | [Two staged changes of one definition](bug-staged-schema-change-livelock.md) | Its key is locked before staging |
 | A load starved if each attempt used another connection | The node remembers its losses under the statement that staged. A small transaction with that statement can consume them |
 
-[A publication can still miss a row lock](bug-staged-write-ignores-row-locks.md). The mechanisms that this replaced had 1,037 lines, and it added 1,131, so the code did not shrink.
+[A publication can still miss a row lock](bug-staged-write-ignores-row-locks.md). The change deleted 1,037 lines and added 1,131, so the code did not shrink.
 
 ## Why one client is slower than PostgreSQL
 
