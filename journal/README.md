@@ -39,6 +39,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [The round trips and waits of a transaction](round-trips.md)
 - [The latency of a strict read](strict-reads.md)
 - [Read indexes through the relay tree](read-index-tree.md)
+- [A strict read during the sale](strict-read-latency.md)
 - [One contention policy](contention.md)
 - [A retry locks what its failed attempts accessed](retry-locks.md)
 - [Hot rows](hot-rows.md)

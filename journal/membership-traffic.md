@@ -27,6 +27,23 @@ changes without a base, and the fallback to the stored view would be silently st
 Instead, above 32 members the registrations and announcements of non-voters are released every 2 ms for each member. That only delays a request, as the network could, and changes no format.
 It bounds their log at 65 KB a second up to 1,000 members, under 1% of the sale's. It costs a joiner among 200 up to 0.4 s twice. The last ones of a wave are released at once, because that wait had taken 200 joiners to 1.25 times the time of twenty. **Joins that are seconds apart still log two whole views each,** and removals are not paced.
 
+### What is left, and why deltas are still not built
+
+The production `MembershipEditor` in simulated time, from 12 members to the given count. Each joiner registers and later announces that it serves; the members have Kubernetes host names, three zones and random disk IDs.
+Bytes are those of the compressed batches, which each member receives once. The CPU time is one thread's on a busy machine, to decode a view, merge it, compute the relay tree and encode it.
+
+| Members | One view | CPU for a view | Joins within 2 s | Within a minute | Within an hour | All removed within 2 s |
+|---|---|---|---|---|---|---|
+| 32 | 2 KB | 0.3 ms | 40 records, 70 KB | 40, 71 KB | 40, 71 KB | 40, 60 KB |
+| 200 | 12 KB | 1.1 ms | 40, 162 KB | 336, 2.9 MB | 376, 3.5 MB | 376, 2.1 MB |
+| 1,000 | 51 to 63 KB | 4.3 ms | 33, 283 KB | 162, 3.3 MB | 1,976, 89 MB | 1,976, 50 MB |
+
+The total is still quadratic when joins are far apart, but then its rate is low: at most 28 KB a second in these runs of a minute or more, or 0.6% of the sale's 4.5 MB a second. All joins of 200 members together cost less than one second of that log,
+and those of 1,000 cost 20 seconds of it in two hours. Deltas would save that much, for a stored format and a base that every start of a log must receive. **Not built.**
+
+Removals remain unpaced. Removing 988 members at once is the one heavy case: 50 MB, and about 4 CPU seconds on each member. Pacing them like joins needs no format, but a script that removes members one after another would then wait up to 2 s for each. At 200 members
+the burst is 2 MB, so I left it. Reports of dead members should share records by themselves (not measured), because the sequencer finds them in one tick of its pings.
+
 ## Pings
 
 Identity relies on every address being pinged within 1.5 s, and `recover` on a survivor finding a stale node within 4 s. So "the voters and a random few" would have weakened both.

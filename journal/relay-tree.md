@@ -31,6 +31,8 @@ node takes the next parent with spare capacity on a hash ring of the level above
 parent takes four children; the slack keeps displacements from cascading. Removing one of 128 nodes moves 5.6
 subscriptions on average, its own children included.
 
+Serving nodes later got levels that grow by seven, because [each level delays a strict read](strict-read-latency.md).
+
 Joiners form their own tree with two subscriptions to existing nodes, so 20 joiners cost those nodes two tails.
 Nodes subscribe only to nodes earlier in one total order, unless another node has batches that they lack. Stale
 views can still form a cycle briefly; it is then lag like any other.

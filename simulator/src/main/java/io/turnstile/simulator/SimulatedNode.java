@@ -427,6 +427,8 @@ final class SimulatedNode {
             statistics.getChainHandoffCount(),
             "parentCalls",
             statistics.getParentCallCount(),
+            "followerPolls",
+            statistics.getFollowerPollCount(),
             "quorumCommits",
             statistics.getQuorumCommitCount())
         .forEach((name, count) -> simulation.getCounts().merge(name, count, Long::sum));

@@ -71,6 +71,7 @@ class SimulatorTest {
     for (String name :
         List.of(
             "copyRestarts",
+            "followerPolls",
             "checkedDeletions",
             "reusedBytes",
             "refreshes",
