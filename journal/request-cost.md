@@ -98,3 +98,35 @@ One node of 6 GiB on four cores, TLS, 3,300 txn/s, one run each; p99 in windows 
 | And a young generation of at least 640 MiB | 15 ms every 5.1 s | 0.3% | 2.9 to 12.2 | 4.5 to 7.8 |
 
 Other work's writes delayed the fsyncs in the last two runs, so the share is the firmer figure: below 1%, the pauses no longer set the p99. The product's minimum is a quarter of a heap of 1 GiB or more, up to 512 MiB.
+
+## Against 0.3.1 and PostgreSQL
+
+One node of each build ran at the same time, each on two cores of its own, with TLS and 64 closed-loop writers. The cores were swapped before the last one or two of these unchecked windows of 6 s.
+
+| Mix | Build | txn/s | CPU of the request threads, us | Context switches |
+|---|---|---|---|---|
+| `sale` | 0.3.1 | 7,900, 6,700, 7,200 | 208, 225, 221 | 7 |
+| | `8729912b` | 12,500, 11,800, 11,200 | 142, 146, 147 | 2.6 |
+| `interactive` | 0.3.1 | 3,990, 3,520, 3,850, 4,120 | 441, 502, 468, 450 | 20 |
+| | `8729912b` | 4,790, 4,840, 4,430, 4,420 | 368, 376, 396, 409 | 7 |
+
+So `interactive` is 7 to 37% faster on two busy cores, where it [had been slower](statement-scheduler.md#results). That is not all due to these changes: the earlier cores also ran other processes.
+Beside such a load, 0.3.1 still committed twice as much in one pair of runs, with this build still compiling, presumably because the kernel shares the cores by thread and it has 64 runnable ones. **Twelve nodes were not compared with 0.3.1 again.**
+
+`benchmarks/compare_reads.py` with three nodes and PostgreSQL 18.6 on the same three cores, TLS and 96 clients; three alternating, unchecked runs of 3 s, in 1,000 reads a second:
+
+| | PostgreSQL | Strict | Bounded-stale |
+|---|---|---|---|
+| Point read | 56, 64, 58 | 57, 54, 57 | 94, 102, 105 |
+| Seat map | 24, 27, 26 | 19, 22, 22 | 25, 34, 29 |
+
+**Only the strict point read is near its target.** Encoding the rows was a fifth of a seat map, so integers now go into the output without a string: 0.93 of the statements' CPU time (0.87 to 0.97, seven pairs), which that table does not include.
+Another 44% is the scan, which passes each row through seven iterators.
+
+## What stands in the way
+
+- **The sale's peak on one machine** needs the store's 38% to halve. Outside the store no cause exceeds 11%, and none has a method above 1%.
+- **The peak of twelve VMs** is 76,000 txn/s with half of the cores idle. 768 writers reach 100,000 only at a mean of 7.7 ms. At the measured round trip of 4.1 ms, three hops, an fsync and the statement take 7.3 ms, and the blocks' further
+  round trips 0.4, before any pacing. Shorter intervals could recover part of their 2 ms; they have not been timed since the sequencer's sockets got their own thread, and neither has that thread's gain at the peak.
+- **`interactive`** has 8.7 exchanges with its client and 2.6 lock requests, whose system calls, wake-ups and TLS are a third of its time.
+- A sequencer's own origin reaches it through a socket, with TLS. A direct call would save an estimated tenth on one node and 2% on twelve. It was not built, because a copy of a process must reach the original to be fenced.
