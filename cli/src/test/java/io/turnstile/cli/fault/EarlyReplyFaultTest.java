@@ -41,7 +41,9 @@ final class EarlyReplyFaultTest {
   private static final int NODE_COUNT = 6;
 
   private static final Duration LINK_DELAY = Duration.ofMillis(4);
-  private static final String METRIC_NAME = "turnstile_commits_counted_by_origin_total";
+  private static final List<String> METRIC_NAMES =
+      List.of(
+          "turnstile_commits_counted_by_origin_total", "turnstile_read_index_follower_polls_total");
 
   /**
    * Early replies need four commits for each strict read. These closed-loop clients far outnumber
@@ -111,14 +113,16 @@ final class EarlyReplyFaultTest {
     }
   }
 
-  /** Waits until all nodes and clients have recovered, and then until the metric rises. */
+  /** Waits until all nodes and clients have recovered, and then until both metrics rise. */
   private void waitUntilOriginsCountCommits() throws Exception {
     cluster.waitUntilStable();
     waitForStrictReads(Set.of());
-    long initialCount = sumCommitsCountedByOrigins();
-    waitUntil(
-        METRIC_NAME + " exceeds initialCount=" + initialCount,
-        () -> sumCommitsCountedByOrigins() > initialCount);
+    for (String metricName : METRIC_NAMES) {
+      long initialCount = sumMetric(metricName);
+      waitUntil(
+          metricName + " exceeds initialCount=" + initialCount,
+          () -> sumMetric(metricName) > initialCount);
+    }
   }
 
   /**
@@ -162,8 +166,8 @@ final class EarlyReplyFaultTest {
     throw new AssertionError("no voter other than sequencerIndex=" + sequencerIndex);
   }
 
-  private long sumCommitsCountedByOrigins() throws IOException {
-    long commitCount = 0;
+  private long sumMetric(String metricName) throws IOException {
+    long total = 0;
     for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
       URI uri = URI.create("http://" + cluster.getNode(nodeIndex).getHttpAddress() + "/metrics");
       URLConnection connection = uri.toURL().openConnection(Proxy.NO_PROXY);
@@ -172,13 +176,13 @@ final class EarlyReplyFaultTest {
         String sample =
             new String(input.readAllBytes(), UTF_8)
                 .lines()
-                .filter(line -> line.startsWith(METRIC_NAME + " "))
+                .filter(line -> line.startsWith(metricName + " "))
                 .findFirst()
                 .orElseThrow();
-        commitCount += (long) Double.parseDouble(sample.substring(METRIC_NAME.length()));
+        total += (long) Double.parseDouble(sample.substring(metricName.length()));
       }
     }
-    return commitCount;
+    return total;
   }
 
   private Set<Long> findMissingRowIds(int nodeIndex) throws IOException, SQLException {

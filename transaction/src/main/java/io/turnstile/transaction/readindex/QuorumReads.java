@@ -33,6 +33,9 @@ final class QuorumReads {
   /** The voters get as long again as the leader took, and at least this long. */
   private static final long MIN_GRACE_NANOS = 5_000_000;
 
+  /** A poll during a stall of the leader is no measure of when a follower is late. */
+  private static final long MAX_HEDGE_DELAY_NANOS = 100_000_000;
+
   private final class Poll {
     private final long term;
     private final List<Member> voters;
@@ -117,7 +120,7 @@ final class QuorumReads {
           hedgeTimer =
               context
                   .eventLoop()
-                  .schedule(Duration.ofNanos(2 * leaderPollNanos), this::askOmittedLeader);
+                  .schedule(Duration.ofNanos(hedgeDelayNanos), this::askOmittedLeader);
         }
       } else if (outstandingCallCount == 0) {
         fail();
@@ -155,7 +158,7 @@ final class QuorumReads {
       if (omittedLeader.isPresent()) {
         selector.recordFollowerPollFailure();
       } else {
-        leaderPollNanos = context.getNowNanos() - startNanos;
+        hedgeDelayNanos = Math.min(2 * (context.getNowNanos() - startNanos), MAX_HEDGE_DELAY_NANOS);
       }
       selector.recordLeaderReport(hasEarlyReplies);
       finish(
@@ -204,8 +207,8 @@ final class QuorumReads {
 
   private final VoterSelector selector;
 
-  /** The duration of the last successful poll that began with the leader. */
-  private long leaderPollNanos;
+  /** When an omitted leader is asked: twice the duration of the last poll that began with it. */
+  private long hedgeDelayNanos;
 
   QuorumReads(OriginContext context, int nodeId) {
     this.context = context;
