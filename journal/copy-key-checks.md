@@ -30,3 +30,6 @@ also report a violation thousands of lines late. I had expected the checks to be
 
 The profile is flat: parsing 7%, the write set 4%, garbage collection 9 to 13%, the sequencer and the commit's encoding 13%, apply and flush 16 to 18%, compilation 7 to 10%.
 A large gain needs a load that writes sorted files once, and does not pass each row through the log.
+
+With [packed tokens](stored-bytes.md) the same load into a new process took 43 processor seconds in each of three runs on saturated cores, and 13 to 19 s against PostgreSQL's 7.3 and 8.6. Packing is 3% of the node's samples.
+The SQL threads are 39%, of which the three key checks are 46%; garbage collection is 14%, and the compiler 8%.

@@ -20,3 +20,8 @@ Each `DROP`, each `TRUNCATE` and the end of each index build therefore stopped a
 The drain starts at once in the background, stops before such a write as it does at a snapshot, and writes it whole with its state. A write with more than 16 ranges, or with rows of more than a 32nd of a buffer, still waits, and so does the ninth in a row.
 
 With the change the same profile has no drain on the apply thread, and the longest stall after a `DROP INDEX` was 60 ms, like those before it at that load.
+
+## What remains
+
+`benchmarks/sql/index_builds.sh` with 512 MiB and 2,000 writes a second, on eight cores that other work saturated, once each: write p99 rose beside the builds from 18 to 383 ms before the change, and from 25 to 85 ms after it
+(38 to 176 in another run). **The target of twice is still missed.** The scan copies each row to the heap twice, which caused about three young collections a second of 6 to 25 ms each.

@@ -51,5 +51,5 @@ processor times compare. Each cell is wall seconds / the node's processor second
 
 A row costs 5 to 10 us, within the 16 us of the target, and the cost at ten times the rows is 0.94 and 1.16 times as much. The gain is mostly parallelism; the parts were not measured apart.
 Beside repeated builds of the largest table, the p99 of 1,000 writes a second rose from 12 to 36 ms (once, none refused), which **misses** the target of twice.
-On eight idle cores, the second builds of an intermediate commit took 0.68 and 0.74 s for 356,015 rows, and 6.6 and 7.1 s for 3,560,151, or 480,000 to 540,000 rows/s. Beside its repeated builds, the p99 of 2,000 writes a second rose from 4.9 to 191 ms.
+On eight idle cores, the second builds of an intermediate commit took 0.68 and 0.74 s for 356,015 rows, and 6.6 and 7.1 s for 3,560,151, or 480,000 to 540,000 rows/s. Beside its repeated builds, the p99 of 2,000 writes a second rose from 4.9 to 191 ms. Most of that was [the `DROP INDEX` between them](deferred-deletions.md).
 On three nodes, another node took over 10 s after a `SIGKILL` of the builder, and published an index of 600,000 rows 10 s later.
