@@ -145,6 +145,8 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Retention slots](retention-slots.md)
 - [Row changes in the log](row-changes.md)
 - [The change feed](change-feed.md)
+- [Subscriptions, and a copy that resumes](subscriptions.md)
+- [A cutover that does not depend on the data's size](cutover.md)
 
 ## Checks
 

@@ -134,7 +134,8 @@ final class MigrateCommandTest {
     assertThatThrownBy(() -> Queries.execute(source, "DELETE FROM app.hits_0"))
         .hasMessageContaining("moved to Turnstile");
     runMigration("cutover").assertSuccess();
-    assertThat(runMigration("start").output()).contains("is not empty in Turnstile");
+    assertThat(runMigration("start").output())
+        .contains("is not empty in Turnstile", "has already moved");
     assertThat(runMigration("cutover", "--back").output()).contains("had no --reverse");
     Queries.execute(target, "DELETE FROM app.t");
   }

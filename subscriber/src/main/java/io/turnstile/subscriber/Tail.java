@@ -48,12 +48,7 @@ final class Tail {
     try (var prefetcher = new RowPrefetcher(worker, tablesByOid);
         var receiver =
             new ChangeReceiver(
-                stream,
-                stopLsn,
-                worker.getSubscription().skipLsn(),
-                Boolean.getBoolean("turnstile.noPrefetch")
-                    ? (_, _) -> {}
-                    : prefetcher::addChange)) {
+                stream, stopLsn, worker.getSubscription().skipLsn(), prefetcher::addChange)) {
       storePosition(stream.start());
       while (position.lsn() < stopLsn) {
         Batch first = takeBatch(receiver);

@@ -25,6 +25,11 @@ public final class Migration implements AutoCloseable {
   /** Of the publications, subscriptions and slots in both directions, and of the fence's schema. */
   static final String NAME = "turnstile_migration";
 
+  /** Another database of the same PostgreSQL can have a subscription with this name. */
+  private static final String SUBSCRIPTION =
+      "pg_subscription WHERE subname = '%s' AND subdbid = (SELECT oid FROM pg_database WHERE datname = current_database())"
+          .formatted(NAME);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(500);
 
@@ -74,10 +79,7 @@ public final class Migration implements AutoCloseable {
   }
 
   boolean hasSubscription(Server server) {
-    return server.hasRows(
-        ("pg_subscription WHERE subname = '%s' AND subdbid ="
-                + " (SELECT oid FROM pg_database WHERE datname = current_database())")
-            .formatted(NAME));
+    return server.hasRows(SUBSCRIPTION);
   }
 
   static String formatAccessChange(Collection<String> tables, String access) {
@@ -145,8 +147,8 @@ public final class Migration implements AutoCloseable {
   /** Returns whether the subscription of {@code server} has applied everything before the LSN. */
   static boolean hasApplied(Server server, long lsn) {
     return server.hasRows(
-        "pg_stat_subscription WHERE subname = '%s' AND relid IS NULL AND latest_end_lsn >= '%s'"
-            .formatted(NAME, UnsignedValues.formatLsn(lsn)));
+        "pg_stat_subscription WHERE subid IN (SELECT oid FROM %s) AND relid IS NULL AND latest_end_lsn >= '%s'"
+            .formatted(SUBSCRIPTION, UnsignedValues.formatLsn(lsn)));
   }
 
   String readSubscriptionError() {

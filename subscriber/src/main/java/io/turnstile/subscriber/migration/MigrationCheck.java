@@ -103,6 +103,9 @@ public final class MigrationCheck {
     addProblemIf(
         "current_setting('max_wal_senders')::int - (SELECT count(*) FROM pg_stat_replication) < 2",
         "max_wal_senders leaves fewer than 2 free senders");
+    if (new PostgresFence(postgres).isClosed()) {
+      problems.add("this database has already moved to a Turnstile cluster");
+    }
     addProblemIf("pg_is_in_recovery()", "the source is a standby");
     addProblemIf(
         "NOT has_database_privilege(current_database(), 'CREATE')",

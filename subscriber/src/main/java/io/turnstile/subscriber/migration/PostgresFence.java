@@ -34,6 +34,9 @@ record PostgresFence(Server postgres) {
     var tables = postgres.listRelations("c.relkind IN ('r', 'p')");
     postgres.execute(
         "CREATE SCHEMA IF NOT EXISTS %s; %s".formatted(NAME, FUNCTION.formatted(REJECTION)));
+    // PostgreSQL cancels an autovacuum only after this timeout, which only a superuser can lower.
+    postgres.execute(
+        "SELECT set_config('deadlock_timeout', '20ms', false) WHERE current_setting('is_superuser')::bool");
     for (String table : tables) {
       try {
         postgres.execute(
@@ -50,7 +53,7 @@ record PostgresFence(Server postgres) {
         throw e.getState() == SqlState.LOCK_NOT_AVAILABLE
             ? new MigrationException(
                 MigrationException.Kind.TIMEOUT,
-                "a transaction that writes " + table + " has outlasted --max-pause")
+                "a writer or a vacuum of " + table + " has outlasted --max-pause")
             : e;
       }
     }

@@ -1,0 +1,24 @@
+# A cutover that does not depend on the data's size
+
+## Problem
+
+A cutover must compare every row, lose no acknowledged write, and stop writes for under 10 s. Reading 2 TB takes hours.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| When to compare | In the pause; after it; before it, at another barrier | Before. PostgreSQL exports a snapshot, the subscription stops at its LSN until Turnstile's snapshot is open, and no writer notices. The changes after it are not compared, but a missing or duplicate row stops the subscription. PostgreSQL's subscriber cannot stop at an LSN, so the way back compares the pause's snapshots afterwards. |
+| How to compare | A merge by key; a sum of hashes | 65,536 sums for each table, which need no common collation and no key. A second pass prints rows of the buckets that differ. One table is one stream on each side. |
+| Stopping PostgreSQL's writes | `default_transaction_read_only`; `REVOKE`; a lock that the command holds; triggers | Statement triggers. A session can override the setting, an owner the privileges, and the lock ends with the command. Creating a trigger waits for the table's writers, so it is the barrier too, and the reverse stream does not fire it. |
+| Stopping Turnstile's | `CHECK (false) NOT VALID`; a flag | `READ ONLY` in the table's entry. The check would allow `DELETE`. |
+| What `check` knows | A list of unsupported features; a replay | The replay of `pg_dump` in a transaction, which cannot become outdated. A refused table is tried again column by column. |
+
+One transaction decides each direction, and the abandonment conflicts with it. A command that is killed can therefore leave both sides closed, but never both open.
+
+## Wrong guesses
+
+- The first state test was "some table is read-only". An operator's own `READ ONLY` after the cutover would then have reopened PostgreSQL. Now all tables are read-only before the fence closes, and one writable table behind a closed fence means decided.
+- The first pauses under the shop took 4.3 and 3.9 s, against 0.4 s on the way back. PostgreSQL waits for the shop's slow writers, which take up to 2 s, whereas Turnstile fails them with `40001`. It also cancels an autovacuum only after `deadlock_timeout`, for each table, so the fence lowers that.
+
+**Tests.** `MigrateCommandTest`, `MigrationFaultTest`.

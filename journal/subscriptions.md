@@ -1,0 +1,52 @@
+# Subscriptions, and a copy that resumes
+
+## Problem
+
+A database could arrive only by a dump, with the shop closed. A copy of 2 TB takes hours, any node can die meanwhile, and PostgreSQL's snapshot ends with its connection.
+
+## The copy
+
+| Option | Why not |
+|---|---|
+| Restart the table, as PostgreSQL does | One failure costs hours, and the source keeps old rows and its log for the whole copy |
+| Each range keeps the LSN of its snapshot, and the tail skips earlier changes of that range | The subscriber must compare keys in the source's collation. A unique value that moves between two ranges is briefly in both. |
+| Ranges of `ctid` | An update moves a row into a finished range, and `VACUUM FULL` moves all |
+| **Rounds: a new snapshot, the tail exactly up to it, then more key ranges** | Chosen |
+
+The invariant is that a table is a subset of the source's at the stored LSN. The tail inserts every row that it sees, and the copy skips those that exist, so only the source compares keys and no constraint can be violated.
+A round ends after 5 minutes, which makes the resume the normal path and bounds what the source retains. One case breaks the scheme: a row that is not yet copied changes its key, and the stream omits its unchanged TOAST value. The table's ranges then start again.
+
+## Other decisions
+
+| Question | Choice |
+|---|---|
+| Who runs it | Whichever node has written the fence, which each of its transactions reads. Any error ends the attempt, and the next has a new fence, so `40003` needs no code. The advisory locks' lease would have needed a session. |
+| The slot's position | Never ahead of the stored one: even a keepalive's LSN is committed first. A slot that is ahead is therefore a gap, and an error. |
+| A missing row | An error. PostgreSQL skips the change, and a migration would learn of it only from the comparison. |
+| Parallel apply | Not built. Several transactions at once would conflict on the shop's hot rows, or show states that the source never had. |
+
+## Found on the way
+
+- pgjdbc allocates whatever length a `COPY` message states. One large value would have ended the node, and then each node that took over. The driver has no hook behind TLS, so `MessageGuard` replaces its input stream by reflection.
+- With a status interval of 0 the driver looks for input once a second, and with a socket timeout it returns from the middle of a message. Both showed in its source, before any test.
+- A snapshot of PostgreSQL shows a table that was rewritten later as empty. The copy compares the file node under a lock.
+- Rows may violate a `NOT VALID` check, which `pg_dump` adds after the data. Marking every check's validation in the catalog added a commit to each one, so only read-only tables do it.
+
+## Speed
+
+All runs had one node, both PostgreSQL 15 servers and the load on 8 cores of a machine with a load average of 20 to 200, so only the processor times are stable.
+
+The applying thread first spent 57% of its time in reads. `RowPrefetcher` makes them ahead on other threads. Three alternating pairs, each after a restart and with an empty page cache, on 880 MB:
+
+| Prefetch | Rows a second | The applying thread's µs for a row |
+|---|---|---|
+| Off | 49,500; 27,700; 36,100 | 11.7; 14.7; 11.4 |
+| On | 42,300; 39,700; 43,600 | 8.7; 8.8; 9.2 |
+
+**The tail misses its target of twice PostgreSQL's subscriber**; it is about equal. The source's one sender allows 2.2 to 2.8 times. A wall-clock profile of the applying thread with the prefetch has 35% in point reads that hit caches,
+45% in parsing, encoding and the write set, and 19% in the commit and the next snapshot. Twice the speed needs the reads of one transaction's snapshot and the parsing to run on several threads, with their results handed over; by that profile it gives about 1.6.
+The rest is the commit, which the next batch cannot overlap because it reads those writes.
+
+The copy's threads are 45% of the node's processor time, and 38% of theirs is the reads that check the keys. The others are flushes (15%), the log (16%) and the compilers (9%), which a longer copy amortizes.
+
+**Tests.** `SubscriberTest`, `MigrationFaultTest`, `SubscriptionFormatTest`, `ConnectionStringTest`.
