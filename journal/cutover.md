@@ -19,6 +19,6 @@ One transaction decides each direction, and the abandonment conflicts with it. A
 ## Wrong guesses
 
 - The first state test was "some table is read-only". An operator's own `READ ONLY` after the cutover would then have reopened PostgreSQL. Now all tables are read-only before the fence closes, and one writable table behind a closed fence means decided.
-- The first pauses under the shop took 4.3 and 3.9 s, against 0.4 s on the way back. PostgreSQL waits for the shop's slow writers, which take up to 2 s, whereas Turnstile fails them with `40001`. It also cancels an autovacuum only after `deadlock_timeout`, for each table, so the fence lowers that.
+- The first pauses under the shop took 4.3 and 3.9 s, against 0.4 s on the way back. PostgreSQL waits for the shop's slow writers, which take up to 2 s, whereas Turnstile fails them with `40001`. It also cancels an autovacuum only after `deadlock_timeout`, for each table, so the fence lowers that. The pauses then took 3.1 s for 161 MB and 2.8 s for 994 MB, in single runs.
 
 **Tests.** `MigrateCommandTest`, `MigrationFaultTest`.

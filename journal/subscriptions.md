@@ -43,10 +43,11 @@ The applying thread first spent 57% of its time in reads. `RowPrefetcher` makes 
 | Off | 49,500; 27,700; 36,100 | 11.7; 14.7; 11.4 |
 | On | 42,300; 39,700; 43,600 | 8.7; 8.8; 9.2 |
 
-**The tail misses its target of twice PostgreSQL's subscriber**; it is about equal. The source's one sender allows 2.2 to 2.8 times. A wall-clock profile of the applying thread with the prefetch has 35% in point reads that hit caches,
+**The tail misses its target of twice PostgreSQL's subscriber**; four runs gave 1.0 times without the prefetch, and 0.9, 1.2 and 1.3 with it. The source's one sender allows 1.6 to 2.8 times. A wall-clock profile of the applying thread with the prefetch has 35% in point reads that hit caches,
 45% in parsing, encoding and the write set, and 19% in the commit and the next snapshot. Twice the speed needs the reads of one transaction's snapshot and the parsing to run on several threads, with their results handed over; by that profile it gives about 1.6.
 The rest is the commit, which the next batch cannot overlap because it reads those writes.
 
-The copy's threads are 45% of the node's processor time, and 38% of theirs is the reads that check the keys. The others are flushes (15%), the log (16%) and the compilers (9%), which a longer copy amortizes.
+**The copy misses `pg_dump | psql` on these 8 shared cores**: 4.9 against 2.2 s for 161 MB, 12.4 and 14.3 against 8.6 and 9.6 s for 647 MB, and 20.6 against 13.8 s for 994 MB. A further GB takes 59 processor seconds against 15,
+so it needs over four free cores to be equal, and got three. The copy's threads are 45% of the node's processor time, and 38% of theirs is the reads that check the keys. The others are flushes (15%), the log (16%) and the compilers (9%), which a longer copy amortizes.
 
 **Tests.** `SubscriberTest`, `MigrationFaultTest`, `SubscriptionFormatTest`, `ConnectionStringTest`.
