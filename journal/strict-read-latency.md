@@ -43,6 +43,33 @@ If a follower is late by the time that the leader's last poll took, or cannot re
 **Up to 32 replicas then poll directly.** The budget of eight concurrent rounds protected the sequencer's node. Four followers share these calls, which replace those of their children. With more replicas the budget is eight as before, so that the two loads never add up.
 A replica also no longer relays when its next direct round would overtake the relayed one.
 
+A second run of the final code, at other sizes. The last column has the polls and the children's calls.
+
+| Nodes | Design | Replicas' snapshot p50 by level, in ms | Calls a second to voters |
+|---|---|---|---|
+| 12 | Before | 7.7 | 17,700 |
+| | Now | 6.2 | 19,100 |
+| 32 | Now | 6.8 | 36,900 |
+| 200 | Before | 9.3, 13.0, 16.7, 20.4 | 22,100 |
+| | Now | 8.5, 12.3 | 31,200 |
+
+## On the reference set-up
+
+One run of each version, on different machines and not alternated; other changes lie between them. Both changes are on, so only the simulator says what each gains. The second run missed the sale's rate, because the host withheld up to four cores of one existing node.
+
+| 64 closed-loop readers on each replica, beside the sale | Before | Now |
+|---|---|---|
+| One new replica | 3,314 a second; p50 18.2, p99 42 ms | 6,406; 9.3, 23 ms |
+| Twenty | 71,747; 15.8, 55 ms | 102,255; 11.5, 30 ms |
+| The sale's p99 beside the twenty | 27.6 ms | 21.6 ms |
+| Time to capacity | Not reached; p99 13 s | **Not reached**; p99 4.7 s |
+
+With twenty busy replicas, the first read of a round waited 1.2 ms for it, the round took 3.5 and the apply 1.8, as simulated. What remains of the miss is outside the protocol:
+
+- **Cold code.** In its first four seconds the median joiner answered 1,550, 1,970, 2,840 and 3,450 reads. Index and apply took 11 ms, which allows 5,800, so about 30 ms of each first read were spent elsewhere, in the node or its client. I did not profile that.
+  By the counts, 13 of 20 joiners had drained their backlog after 12 s, and two stayed below the offered rate for 10 s.
+- **A slow follower delays its children.** The replicas below one follower waited 12 ms for apply instead of 3. The tail leaves a parent only when it lags by 200 ms.
+
 ## Not built
 
 | Option | Why not |

@@ -4,7 +4,6 @@ import io.turnstile.workload.Json;
 import io.turnstile.workload.load.LatencySummary;
 import io.turnstile.workload.load.LoadInterval;
 import io.turnstile.workload.load.LoadSummary;
-import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
@@ -16,11 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeToCapacitySeconds from the start of the joins; null if a joiner had not reached it by
  *     the end of the window
+ * @param joinerSeconds the same for each joiner that reached it, in ascending order
  * @param joinerLatency of all measured joiners over the whole window
  * @param existingNodeLatency under the same load at the same time
  */
 public record ReadCapacity(
     @Nullable Double timeToCapacitySeconds,
+    List<Long> joinerSeconds,
+    int joinerCount,
     double readsPerSecondPerNode,
     LatencySummary joinerLatency,
     LatencySummary existingNodeLatency) {
@@ -47,15 +49,18 @@ public record ReadCapacity(
             .toArray();
     double medianMillis = baselineMillis[baselineMillis.length / 2];
     double maxP99Millis = MAX_P99_RATIO * Math.min(medianMillis, MAX_BASELINE_MILLIS);
-    List<Long> capacitySeconds =
+    List<Long> joinerSeconds =
         joinerIntervals.stream()
-            .map(
-                intervals ->
-                    findCapacitySecond(range, intervals, maxP99Millis).orElse(Long.MAX_VALUE))
+            .flatMapToLong(intervals -> findCapacitySecond(range, intervals, maxP99Millis).stream())
+            .mapToObj(second -> second - joinSecond)
+            .sorted()
             .toList();
-    long lastSecond = Collections.max(capacitySeconds);
     return new ReadCapacity(
-        lastSecond == Long.MAX_VALUE ? null : (double) (lastSecond - joinSecond),
+        joinerSeconds.size() < joinerIntervals.size()
+            ? null
+            : joinerSeconds.getLast().doubleValue(),
+        joinerSeconds,
+        joinerIntervals.size(),
         Json.round(ratePerSecond),
         range.summarize(mergeNodes(joinerIntervals)).readLatency(),
         range.summarize(baselineIntervals).readLatency());
@@ -86,10 +91,19 @@ public record ReadCapacity(
   String describe() {
     return JoinReport.formatLine(
         "capacity",
-        "%s for %,.0f strict seat maps/s on each node; p99 %.1f ms, and %.1f ms on an existing node",
+        "%s for %,.0f strict seat maps/s on each node; p99 %.1f ms, and %.1f ms on an existing node; half of the joiners: %s, 90%%: %s, %d of %d in all",
         timeToCapacitySeconds == null ? "not reached" : timeToCapacitySeconds + " s",
         readsPerSecondPerNode,
         joinerLatency.p99Millis(),
-        existingNodeLatency.p99Millis());
+        existingNodeLatency.p99Millis(),
+        describeQuantile(50),
+        describeQuantile(90),
+        joinerSeconds.size(),
+        joinerCount);
+  }
+
+  private String describeQuantile(int percent) {
+    int index = Math.ceilDiv(joinerCount * percent, 100) - 1;
+    return index < joinerSeconds.size() ? joinerSeconds.get(index) + " s" : "not reached";
   }
 }

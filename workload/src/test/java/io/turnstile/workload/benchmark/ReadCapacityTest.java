@@ -35,6 +35,18 @@ final class ReadCapacityTest {
         .isNull();
   }
 
+  @Test
+  void reportsTheJoinersThatReachedItBesideOneThatDidNot() {
+    List<LoadInterval> fastNode = createNode(3, 3, 3, 3, 3, 3, 3);
+    List<List<LoadInterval>> joiners =
+        List.of(createNode(90, 90, 3, 3, 3, 3, 3), createNode(9, 9, 9, 9, 9, 9, 9), fastNode);
+
+    ReadCapacity capacity = ReadCapacity.compute(JOIN_SECOND, RANGE, 1, joiners, List.of(fastNode));
+
+    assertThat(capacity.joinerSeconds()).containsExactly(30L, 32L);
+    assertThat(capacity.describe()).contains("half of the joiners: 32 s, 90%: not reached, 2 of 3");
+  }
+
   /** The existing node's p99 is 2 ms, but for one pause. */
   @SafeVarargs
   private static Double computeSeconds(List<LoadInterval>... joiners) {
