@@ -3,6 +3,7 @@ package io.turnstile.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.turnstile.transaction.SharedKey;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
 import java.util.List;
@@ -53,6 +54,26 @@ class RevocationTest {
       inBlock.enforceRevocations();
       assertThat(inBlock.execute(query).sqlState()).isEqualTo("42501");
       assertThat(idle.execute(query).sqlState()).isEqualTo("42501");
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRevocations")
+  void writeOnAProvisionalSnapshotConflictsWithARevocation(String revocation) {
+    String insert = "INSERT INTO sales.customer VALUES (%d) RETURNING id";
+    TestTransactionManager manager = database.getTransactionManager();
+    try (var session = new TestSession(database, "ada")) {
+      session.allowRetries();
+      assertThat(session.execute(insert.formatted(2)).sqlState()).isEmpty();
+      manager.setCommitListener(
+          () -> {
+            manager.setCommitListener(() -> {});
+            otherNode.query(revocation);
+          });
+      assertThatThrownBy(() -> session.execute(insert.formatted(3)))
+          .isInstanceOf(TransactionException.class)
+          .hasMessageContaining("relationId=" + SharedKey.RELATION_ID);
+      assertThat(otherNode.query("SELECT max(id) FROM sales.customer")).isEqualTo("2");
     }
   }
 

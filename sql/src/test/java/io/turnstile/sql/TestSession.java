@@ -25,6 +25,7 @@ final class TestSession implements ClientConnection, AutoCloseable {
   private final Session session;
   private final long cancellationKey;
   private String lastErrorDetail = "";
+  private boolean canRetry;
 
   TestSession(TestDatabase database) {
     this(database, new LeaseMonitor(database.getTransactionManager(), System::nanoTime));
@@ -57,6 +58,11 @@ final class TestSession implements ClientConnection, AutoCloseable {
             leaseMonitor);
     session = factory.openSession(login.apply(factory), Map.of(), this);
     cancellationKey = registry.addSession(session, 1).orElseThrow();
+  }
+
+  /** Lets a write run on a provisional snapshot. Its conflict is thrown to the caller. */
+  void allowRetries() {
+    canRetry = true;
   }
 
   /** Does what a node does periodically. */
@@ -182,7 +188,7 @@ final class TestSession implements ClientConnection, AutoCloseable {
 
   @Override
   public boolean canRetry() {
-    return false;
+    return canRetry;
   }
 
   @Override
