@@ -67,6 +67,20 @@ On the reference network the commit latency already sets a longer interval.
 - The interval used to shrink after a small batch, to protect few clients. Think time now does that, so this part no longer shrinks. At 2,500 txn/s on five nodes with the intervals of twelve, the CPU time was 0.88 (0.85 to 0.93) of the old rule's with the shrinking, and 0.65 (0.63 to 0.72) without.
 - Not built: following the node's run queue. The serving nodes outrank the joiners, so they would never see that the machine is short of CPU.
 
+### At the peak
+
+Twelve 8-core VMs with 64 closed-loop writers each, TLS, and a round trip of 4.8 ms. The sequencer switched every 0.7 s, and counted the records of the last 0.5 s; eleven samples each. The think time was 1.3 ms.
+
+| Batch, call interval, ms | Batches/s | 1,000 txn/s (range) |
+|---|---|---|
+| 1.2, 1.8, as before | 690 | 74.6 (67 to 85) |
+| **1.3, 0.6** | 670 | 78.4 (70 to 87) |
+| 0.6, 0.9 | 1,080 | 75.4 (65 to 83) |
+| 0.6, 0.45 | 1,040 | 76.2 (61 to 83) |
+
+More calls gain 5%, in seven of eleven pairs, which is barely established. More batches lengthen the quorum's round trip instead. The call interval is now half of the think time, between the first two rows' values, so only such clients pay for the calls.
+That rule itself has not run on the VMs.
+
 ## Other changes
 
 `interactive` ran in a closed loop on five nodes, with the intervals of twelve.
@@ -127,6 +141,6 @@ Another 44% is the scan, which passes each row through seven iterators.
 
 - **The sale's peak on one machine** needs the store's 38% to halve. Outside the store no cause exceeds 11%, and none has a method above 1%.
 - **The peak of twelve VMs** is 76,000 txn/s with half of the cores idle. 768 writers reach 100,000 only at a mean of 7.7 ms. At the measured round trip of 4.1 ms, three hops, an fsync and the statement take 7.3 ms, and the blocks' further
-  round trips 0.4, before any pacing. Shorter intervals could recover part of their 2 ms; they have not been timed since the sequencer's sockets got their own thread, and neither has that thread's gain at the peak.
+  round trips 0.4, before any pacing. The hosts also withheld 0.6 to 1.1 cores of each VM. The gain of the sequencer's separate socket thread at the peak has not been timed.
 - **`interactive`** has 8.7 exchanges with its client and 2.6 lock requests, whose system calls, wake-ups and TLS are a third of its time.
 - A sequencer's own origin reaches it through a socket, with TLS. A direct call would save an estimated tenth on one node and 2% on twelve. It was not built, because a copy of a process must reach the original to be fenced.
