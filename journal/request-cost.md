@@ -73,13 +73,13 @@ Twelve 8-core VMs with 64 closed-loop writers each, TLS, and a round trip of 4.8
 
 | Batch, call interval, ms | Batches/s | 1,000 txn/s (range) |
 |---|---|---|
-| 1.2, 1.8, as before | 690 | 74.6 (67 to 85) |
-| **1.3, 0.6** | 670 | 78.4 (70 to 87) |
+| **1.2, 1.8** | 690 | 74.6 (67 to 85) |
+| 1.3, 0.6 | 670 | 78.4 (70 to 87) |
 | 0.6, 0.9 | 1,080 | 75.4 (65 to 83) |
 | 0.6, 0.45 | 1,040 | 76.2 (61 to 83) |
 
-More calls gain 5%, in seven of eleven pairs, which is barely established. More batches lengthen the quorum's round trip instead. The call interval is now half of the think time, between the first two rows' values, so only such clients pay for the calls.
-That rule itself has not run on the VMs.
+More calls gain 5%, in seven of eleven pairs, which is barely established. More batches lengthen the quorum's round trip instead. I then made the call interval half of the think time, between the first two rows' values.
+In simulated time, writers that lock 25 hot rows lost 12% by it, and increments of one row 14%; I did not find out why. **So the intervals are unchanged.** The rule is the commit "Send calls more often for clients that commit back to back".
 
 ## Other changes
 

@@ -26,21 +26,13 @@ final class Pacing {
   /** After a batch with fewer records the interval is shorter, in proportion. */
   private static final int FULL_INTERVAL_RECORD_COUNT = 8;
 
-  /** All busy origins together send at least about this many calls for each batch. */
-  private static final int MIN_CALLS_PER_BATCH = 8;
-
-  private static final int MAX_CALLS_PER_BATCH = 24;
-
-  /** Between those bounds, clients that commit back to back get more frequent calls. */
-  private static final int CALLS_PER_THINK_TIME = 2;
+  /** All busy origins together send about this many calls for each batch. */
+  private static final int CALLS_PER_BATCH = 8;
 
   private static final int SMOOTHING_SAMPLE_COUNT = 64;
 
   private long commitLatencyNanos;
-
-  /** Zero until an origin has reported one. */
   private long thinkTimeNanos;
-
   private int busyOriginCount;
 
   /** Records the time from a batch's proposal to its commit. */
@@ -70,12 +62,8 @@ final class Pacing {
 
   /** Returns the least time between two calls of an origin that awaits replies. */
   long getCallIntervalNanos() {
-    long totalNanos = getBatchIntervalNanos(FULL_INTERVAL_RECORD_COUNT) * busyOriginCount;
     return Math.min(
-        Math.clamp(
-            thinkTimeNanos == 0 ? Long.MAX_VALUE : thinkTimeNanos / CALLS_PER_THINK_TIME,
-            totalNanos / MAX_CALLS_PER_BATCH,
-            totalNanos / MIN_CALLS_PER_BATCH),
+        getBatchIntervalNanos(FULL_INTERVAL_RECORD_COUNT) * busyOriginCount / CALLS_PER_BATCH,
         MAX_CALL_INTERVAL_NANOS);
   }
 

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 final class PacingTest {
   private record Counts(int commitCount, int batchCount) {}
 
-  /** Without {@code keepsHistory} no think time is measured, so it affects no interval. */
+  /** Without {@code keepsHistory} no think time is measured, so the intervals are the shortest. */
   private record Load(
       int writerCount, int maxThinkMicros, boolean keepsHistory, int lockedKeyCount) {
     Load(int writerCount, int maxThinkMicros, boolean keepsHistory) {
