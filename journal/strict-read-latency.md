@@ -66,7 +66,8 @@ One run of each version, on different machines and not alternated; other changes
 
 With twenty busy replicas, the first read of a round waited 1.2 ms for it, the round took 3.5 and the apply 1.8, as simulated. What remains of the miss is outside the protocol:
 
-- **Cold code.** In its first four seconds the median joiner answered 1,550, 1,970, 2,840 and 3,450 reads. Index and apply took 11 ms, which allows 5,800, so about 30 ms of each first read were spent elsewhere, in the node or its client. I did not profile that.
+- **Cold code.** In its first four seconds the median joiner answered 1,550, 1,970, 2,840 and 3,450 reads. Index and apply took 11 ms, which allows 5,800, so about 30 ms of each first read were spent elsewhere, in the node or its client.
+  On one busy machine, a joiner's SQL threads took 1.1 to 1.5 CPU seconds in the first full second of these reads and its writes, and 0.45 after six to eight. I suspected the launcher's higher threshold for the optimizing compiler; three runs with it and three without did not differ.
   By the counts, 13 of 20 joiners had drained their backlog after 12 s, and two stayed below the offered rate for 10 s.
 - **A slow follower delays its children.** The replicas below one follower waited 12 ms for apply instead of 3. The tail leaves a parent only when it lags by 200 ms.
 
