@@ -44,3 +44,49 @@ The state of each joiner's threads was sampled four times a second in run 2. The
 - **A joiner took 23.8 CPU seconds, of which the copy is 1.8.** The compilers took 7.5, compaction 3.1, apply and flushes 4.2, the warm-up and the benchmark's polls 2.0, and the tail 1.2. Without a disk, that alone takes 39.5 s.
 - **The tail is short, 1.3 s.** The last three joiners had the same shares as the others. They installed their last shard among the last, and then waited 2 to 4 s for processors while they caught up.
   On the tmpfs the spread is 8 s, because the joiners that serve outrank the others.
+
+## At `99bc6d3a`
+
+Three checked runs with [later optimization](compiler-cost.md#later-optimization-of-trained-methods) and [a shorter warm-up](warm-up.md#a-shorter-warm-up-at-its-own-priority). Between them, 0.3.1 took 45.7, 46.0 and 44.3 s without the profiler.
+
+| Phase ends | Run 1, which lost 139 CPU seconds | Run 2 | Run 3 |
+|---|---|---|---|
+| Listening | 2.5, 3.6, 3.7 | 1.9, 3.2, 3.4 | 2.3, 2.9, 3.8 |
+| Registered; the copy begins | 3.9, 5.2, 6.6 | 2.7, 4.4, 4.7 | 3.3, 4.5, 5.4 |
+| First shard | 10.3, 12.7, 17.2 | 7.4, 9.4, 11.8 | 12.7, 14.9, 23.5 |
+| Last shard | 38.3, 44.6, 46.7 | 37.1, 40.6, 42.9 | 50.6, 54.0, 54.5 |
+| **Serving** | 39.2, 46.4, **48.7** | 39.5, 42.4, **43.6** | 51.2, 54.5, **55.1** |
+| Time to serve over the limit | 1.9 | 1.7 | 2.1 |
+| The disk is slow | From 28 s | 14 to 28 s | Until 27 s, and from 37 s |
+| In the copy: computing, sending, processor, disk, pacer or peers | 5, 1, 57, 29, 9% | 5, 1, 52, 27, 15% | 6, 1, 30, 41, 23% |
+| A joiner's CPU seconds | 17.3 | 15.5 | 16.0 |
+| Write p99 | 1,778 ms | 659 ms | 1,327 ms |
+
+The last three joiners again had the others' shares. The very last of run 1 had also been the last to register.
+
+**A joiner needs a third less CPU, and on a tmpfs the joins took 30.3 s instead of 39.5** (one run each, on different machines, before the shorter warm-up). **On the disk no gain shows**, and the write p99 was higher than 0.3.1's in all three pairs.
+I did not find out whether that is the disk's state or a regression. At `0d9937e0`, on another machine, three pairs had given 0.78 of 0.3.1's time and a lower p99.
+
+## Tried without a gain
+
+Single unchecked runs; each group shared a machine. The slow periods lasted from 6 to 26 s, so **these runs cannot resolve 10%**.
+
+| Variant | Commit | Time to serve | Other evidence |
+|---|---|---|---|
+| None | `6be9594d` | 47.5 s | |
+| Joiners defer their flushes, and sync their log every 3 s instead of 0.5 | | 49.0 s | The log is blocked for 1.1 s instead of 3.7; 15.5 CPU seconds instead of 16.7. The disk's rate is unchanged |
+| The same, with twice the disk queue | | 47.4 s | The slow disk writes no more, and the write p99 rises from 250 to 1,350 ms |
+| None | `6ca9d10f` | 51.5 s | |
+| Time slices of 12 ms for background threads (`sched_setattr`) | | 65.1 s | |
+| Also 0.3 ms for the copy and the commit path | | 56.0 s | The socket threads wait half as long for a processor, and the others as long as before |
+| Also unpaced syncs while writes are fast | | 53.3 s | A write p99 of 3 s from the start of the slow period |
+| None | `64698607` | 40.7, 29.2 s | Flushes and compaction take 0.085 and 0.073 cores a joiner |
+| No flush after a drain until the shard serves | | 45.2, 49.5 s | 0.070 and 0.072 cores: inserting into a fuller memtable costs what the flush did. The second also had the shorter warm-up |
+
+**Wrong guesses.** I took a joiner's 3.1 s of compaction for a failure of its wait. A log of the pacer showed 12 MB in a copy of 33 s, so most of it probably follows the start of serving.
+I expected the syncs, about 1,200 a joiner by `strace`, to limit the disk, but it writes as much with them as without. And the start is not slow by itself: alone, a joiner begins to copy after 0.56 s and 1.15 CPU seconds.
+
+## What stands in the way
+
+Half of 0.3.1's time is 23 s, and this disk needs 26 s for the copy's bytes alone. While it is slow, the nodes' compaction and the logs take about half of it.
+While it is fast, the processors limit the copy to 600 to 1,100 MB/s of its 1,700. A joiner's largest remaining costs are compaction (2.9 s), C1 (2.2), C2 (1.3), the tail (1.0) and catch-up (1.0).

@@ -98,3 +98,33 @@ The warm-up has 300 rounds instead of 1,000. They take about 1.5 CPU seconds, an
 | Compiling at 16 calls instead of 128 (`Tier0InvokeNotifyFreqLog=4`) | 0.5 CPU seconds more in the join, and no shorter stall. |
 | Compiling at 512 calls | C1 saves 0.2 s in the join. Within the noise of the total. |
 | `ArchiveRelocationMode=0` | 1.64 CPU seconds to the first claim instead of 1.67. |
+
+## A shorter warm-up at its own priority
+
+The temporary cluster's statements ran on threads named `sql-N`, and so at the copy's priority instead of nice 16. They now have the warm-up's name; that was not timed alone.
+On 2 of 200 saturated joiners the warm-up lost its row locks and ended, so a serialization failure now ends only its round.
+
+With an AOT cache, C1 compiles a trained method at its first notification, so that period decides how many rounds are needed. CPU seconds of joiners that ran side by side, in two waves:
+
+| Calls until compilation, rounds | The warm-up's threads | C1 | Statements, in the first wave's first 6 s of the sale |
+|---|---|---|---|
+| 128, 300 | 1.57, 1.65, 2.11, 2.14 | 2.12 to 2.34 | 1.87, 1.92 |
+| **32, 100** | 0.83, 0.86, 1.15, 1.07 | 2.23 to 2.42 | 1.90, 2.08 |
+| 16, 50 | 0.68, 0.79 | 2.22, 2.26 | 1.83 |
+
+The last would save 0.2 s more, but 50 rounds leave no margin for a method that runs in every fourth. Without a cache the JVM needs 200 calls, and the 300 rounds stay.
+
+## A cold cache under the shop
+
+A replica joined one node with 2 GiB of `shop` (1.1 GB on disk, `--memory 2GiB`), and both then got 1,500 txn/s. In alternate runs its files were first read into the page cache, which bounds what loading hot blocks could gain.
+The machine was busy, and the generator was cold too. The latencies are of both nodes together.
+
+| Page cache | p99 of the first three seconds, ms | p99 of the fourth to sixth | The replica's reads |
+|---|---|---|---|
+| Cold | 137, 305, 13 | 8, 6, 7 | 54 MB/s, falling to 20 in 12 s |
+| Filled | 549, 635, 6 | 91, 5, 4 | Under 5 MB/s |
+| Cold | 251, 12, 10 | 11, 8, 7 | 55 MB/s, falling to 24 |
+| Filled | 168, 7, 6 | 7, 9, 6 | Under 5 MB/s |
+
+**A cold cache causes no stall here, so loading the source's hottest blocks is not built.** The first second is as slow with every file cached, and the shop's reads are too even for a short list of blocks.
+A disk with a high latency or a low limit on reads was not tried.
