@@ -125,7 +125,16 @@ One node of each build ran at the same time, each on two cores of its own, with 
 | | `8729912b` | 4,790, 4,840, 4,430, 4,420 | 368, 376, 396, 409 | 7 |
 
 So `interactive` is 7 to 37% faster on two busy cores, where it [had been slower](statement-scheduler.md#results). That is not all due to these changes: the earlier cores also ran other processes.
-Beside such a load, 0.3.1 still committed twice as much in one pair of runs, with this build still compiling, presumably because the kernel shares the cores by thread and it has 64 runnable ones. **Twelve nodes were not compared with 0.3.1 again.**
+Beside such a load, 0.3.1 still committed twice as much in one pair of runs, with this build still compiling, presumably because the kernel shares the cores by thread and it has 64 runnable ones.
+
+Twelve nodes on an idle 32-core machine ran one checked pair at 14,000 txn/s (`benchmarks/transaction_cpu.py --warmup-seconds 40 --seconds 15 -- --rate=14000`). **Their closed loops, which the targets name, were not repeated.**
+
+| Build | CPU, us | `sql` | `peer-commit` | `peer-log` | Log writer | Apply | C2 | Switches | p50, p99 in ms |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.3.1 | 1,098 | 319 | 183 | 216 | 87 | 104 | 98 | 10.0 | 3.4, 9.7 |
+| `99bc6d3a` | 928 | 374 | 150 | 144 | 49 | 69 | 43 | 6.6 | 5.3, 12.9 |
+
+That is 0.85 of the CPU time, for **a median 1.9 ms longer**, because blocks also wait for the calls. The statements cost 17% more than in 0.3.1; less inlining explains about a third of that, and I do not know the rest.
 
 `benchmarks/compare_reads.py` with three nodes and PostgreSQL 18.6 on the same three cores, TLS and 96 clients; three alternating, unchecked runs of 3 s, in 1,000 reads a second:
 
