@@ -299,7 +299,7 @@ final class SubscriberTest {
   }
 
   @Test
-  void stopsAtSlotThatWasAdvancedDroppedOrCreatedAgain() throws Exception {
+  void stopsAtSlotThatWasDroppedOrCreatedAgain() throws Exception {
     subscribe();
     executeOnTarget("ALTER SUBSCRIPTION s DISABLE");
     waitUntilSourceHas("pg_replication_slots WHERE NOT active");
