@@ -46,7 +46,7 @@ public final class ShardFiles {
   }
 
   public static int getLevelCount(byte[] familyName) {
-    return new String(familyName, ISO_8859_1).equals("wide") ? 20 : 7;
+    return new String(familyName, ISO_8859_1).equals("wide") ? 32 : 7;
   }
 
   private static List<ColumnFamilyDescriptor> listFamilies(Path directory) throws RocksDBException {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 /**
  * P2 and P3: a node copies only the files that it does not hold, whatever happened to its old ones.
@@ -224,7 +225,10 @@ final class FileReuseJoinTest {
         totalBytes += table.size();
       }
       return (double) lastLevelBytes / totalBytes;
-    } catch (RocksDBException _) {
+    } catch (RocksDBException e) {
+      assertThat(e.getStatus() == null ? null : e.getStatus().getCode())
+          .as("the options of ShardFiles must match the database: %s", e)
+          .isNotEqualTo(Status.Code.InvalidArgument);
       // A concurrent compaction has deleted a file that the manifest listed.
       return 0;
     }
