@@ -64,7 +64,8 @@ abstract class ServerTestBase {
       waitUntil("all sessions end", () -> server.getConnectionCount() == 0);
       waitUntil("all memory is released", () -> server.getUsedMemoryBytes() == 0);
       waitUntil("the allowances' reserve is empty", () -> allowanceReserve.getUsedBytes() == 0);
-      assertThat(replica.openTransactionCount).hasValue(0);
+      // The origin's thread opens and closes a transaction whose session has stopped waiting.
+      waitUntil("all transactions are closed", () -> replica.openTransactionCount.get() == 0);
     } finally {
       server.close();
     }
