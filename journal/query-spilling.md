@@ -21,6 +21,10 @@ Encoded rows cost the collector nothing, and its pauses are shared with the sale
 **Files have no name** once they are open, so the kernel removes them after a crash. A statement closes those of its operators at its end, whatever the cause.
 A start removes a file whose process died between its creation and its unlinking.
 
+**Beyond 512 open files, operators share them.** That count was first an error. Idle cursors fill half of the query memory, each further cursor then spills after 64 KiB,
+and one client's 990 small cursors failed every other user's report with `53400`. A quota for each session would only need more sessions. Each operator now writes
+extents of 256 KiB in the file with the fewest users. A single file for the node would need no count, but one old cursor at its end would retain all of its space.
+
 **The log comes first.** The files of a node take at most half of the free space above the log's reserve. In the first test run, a test of the memory limit with
 100 million rows kept spilling instead of failing, which is why `temp_file_limit` exists too.
 

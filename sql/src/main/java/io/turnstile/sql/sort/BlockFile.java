@@ -1,6 +1,5 @@
 package io.turnstile.sql.sort;
 
-import io.turnstile.runtime.DiskFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -14,12 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class BlockFile implements AutoCloseable {
   static final int HEADER_BYTES = 2 * Integer.BYTES;
 
-  private static final long RESERVATION_UNIT_BYTES = 256 << 10;
-
   private final TemporaryFiles files;
-  private @Nullable DiskFile file;
+  private @Nullable ExtentFile file;
   private long sizeBytes;
-  private long reservedBytes;
 
   BlockFile(TemporaryFiles files) {
     this.files = files;
@@ -34,12 +30,7 @@ final class BlockFile implements AutoCloseable {
     ByteBuffer output = ByteBuffer.allocate(HEADER_BYTES + block.remaining());
     output.putInt(block.remaining()).putInt(computeChecksum(block)).put(block).flip();
     try {
-      file = Objects.requireNonNullElseGet(file, files::createFile);
-      if (sizeBytes + output.capacity() > reservedBytes) {
-        long byteCount = Math.max(RESERVATION_UNIT_BYTES, output.capacity());
-        files.reserveSpace(byteCount);
-        reservedBytes += byteCount;
-      }
+      file = Objects.requireNonNullElseGet(file, () -> new ExtentFile(files));
       file.writeFully(output, sizeBytes);
     } catch (UncheckedIOException e) {
       throw files.createFileError(String.valueOf(e.getMessage()));
@@ -75,10 +66,9 @@ final class BlockFile implements AutoCloseable {
 
   @Override
   public void close() {
-    DiskFile openFile = file;
+    ExtentFile openFile = file;
     if (openFile != null) {
       file = null;
-      files.releaseFile(reservedBytes);
       openFile.close();
     }
   }
