@@ -43,6 +43,32 @@ SELECT id FROM items LIMIT 100 FOR UPDATE SKIP LOCKED           | INSERT INTO it
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+"""
+SELECT total FROM items WHERE id = 8 | NOWAIT      | E:55P03
+SELECT total FROM items WHERE id = 8 | SKIP LOCKED | D:2
+''                                   | NOWAIT      | E:55P03
+''                                   | SKIP LOCKED | D:2
+""")
+  void retryThatRefusesToWaitDoesNotQueueForItsLostRow(
+      String firstQuery, String waitPolicy, String expectedReply) throws IOException {
+    String claim =
+        "BEGIN; %s; SELECT id FROM items ORDER BY id LIMIT 1 FOR UPDATE %s"
+            .formatted(firstQuery, waitPolicy);
+    assertThat(client.query(claim)).endsWith("Z:T");
+    client.query("SELECT total FROM items WHERE id = 9");
+    writer.query("UPDATE items SET total = 0 WHERE id = 9");
+    assertThat(client.query("UPDATE items SET total = 11 WHERE id = 1; COMMIT"))
+        .contains("E:40001");
+    client.query("ROLLBACK; SET statement_timeout = '5s'");
+    assertThat(writer.query("BEGIN; SELECT id FROM items WHERE id = 1 FOR UPDATE")).endsWith("Z:T");
+
+    assertThat(client.query(claim)).contains(expectedReply);
+  }
+
   /** PostgreSQL commits, because the producer reads nothing that the worker writes. */
   @Test
   void workerWithAShortBatchCommitsBesideAProducer() throws IOException {

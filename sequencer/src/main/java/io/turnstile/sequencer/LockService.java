@@ -233,7 +233,16 @@ final class LockService {
             state.lockOwner,
             new KeySet().add(reads.points(), reads.ranges()),
             new KeySet().add(rows, lock.writes()));
-    awaitDeclaration(session, requestId, state, declaration, rows);
+    if (lock.shouldWait()) {
+      awaitDeclaration(session, requestId, state, declaration, rows);
+    } else if (readLocks.findBlockingLock(declaration).length > 0) {
+      readLocks.withdraw(declaration);
+      session.sendReply(requestId, new Outcome.LockNotAvailable());
+    } else {
+      lockFreeKeys(state, rows);
+      readLocks.grant(declaration);
+      replyWithLogEnd(session, requestId);
+    }
   }
 
   /** The rows precede the grant, because the commits of their holders would wait for it. */
@@ -274,9 +283,13 @@ final class LockService {
   void tryLockKeys(OriginSession session, Operation.TryLock lock) {
     TransactionState state = session.getTransactions().get(lock.transactionId());
     if (state != null) {
-      for (long keyHash : omitBeyondCapacity(state, lock.keys().values())) {
-        lockTable.tryAcquire(state.lockOwner, keyHash, LockKind.SPECULATIVE);
-      }
+      lockFreeKeys(state, lock.keys());
+    }
+  }
+
+  private void lockFreeKeys(TransactionState state, KeyHashes keys) {
+    for (long keyHash : omitBeyondCapacity(state, keys.values())) {
+      lockTable.tryAcquire(state.lockOwner, keyHash, LockKind.SPECULATIVE);
     }
   }
 

@@ -152,6 +152,9 @@ final class DataStatement implements SqlStatement {
       ExecutionContext context,
       long firstRowCount) {
     transaction.startStatement(getStatementId());
+    if (properties.effects().contains(Parser.Effect.LOCK_WITHOUT_WAIT)) {
+      transaction.disableRetryLockWaits();
+    }
     boolean isSuspendable = isQuery() && firstRowCount != StatementResult.ALL_ROWS;
     if (!isSuspendable || properties.effects().isEmpty()) {
       return runFirstStep(

@@ -58,6 +58,12 @@ public interface TransactionLocks {
    */
   CompletableFuture<Void> lockLostAccesses();
 
+  /**
+   * Precedes a statement that must not wait for a row lock. {@link #lockLostAccesses} then takes
+   * only the locks that are free, in this attempt and in the client's retries of it.
+   */
+  void disableRetryLockWaits();
+
   /** Returns whether {@link #lockLostAccesses} has found lost attempts. */
   boolean isRetry();
 

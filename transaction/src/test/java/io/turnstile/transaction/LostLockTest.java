@@ -9,6 +9,7 @@ import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -85,6 +86,25 @@ final class LostLockTest {
     holder.put(LOCKED_KEY, encodeValue(1));
     cluster.simulation.await(holder.commit());
     assertThat(decodeValue(cluster.beginStrict(0).get(LOCKED_KEY))).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void explicitLockUnderATableLockCounts(Fault fault) {
+    cluster.simulation.await(holder.lockRelations(Set.of(1L)));
+    lockKey(holder, LOCKED_KEY);
+    takeOverLock(fault);
+    cluster.assertFails(holder.commit(), Reason.CONFLICT);
+  }
+
+  @Test
+  void tableLockDoesNotShareAnExplicitLock() {
+    lockKey(waiter, LOCKED_KEY);
+    cluster.simulation.await(holder.lockRelations(Set.of(1L)));
+    cluster.assertFails(holder.lock(List.of(LOCKED_KEY), false), Reason.LOCK_NOT_AVAILABLE);
+
+    lockKey(holder, OTHER_KEY);
+    cluster.assertFails(waiter.lock(List.of(OTHER_KEY), false), Reason.LOCK_NOT_AVAILABLE);
   }
 
   @ParameterizedTest(name = "hasWrites={0}")

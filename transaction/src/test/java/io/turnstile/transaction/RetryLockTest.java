@@ -66,6 +66,21 @@ final class RetryLockTest {
   }
 
   @Test
+  void retryThatMustNotWaitLocksNothingBesideAConflictingRetry() {
+    ClientHistory firstHistory = loseAttempt(0, createKey(1, 7));
+    Transaction second = cluster.beginStrict(2, loseAttempt(0, createKey(1, 501)));
+    Transaction first = beginRetry(firstHistory);
+
+    second.startStatement(STATEMENT_ID);
+    second.disableRetryLockWaits();
+    simulation.await(second.lockLostAccesses());
+
+    first.close();
+    simulation.await(startPut(createKey(1, 5)));
+    simulation.await(startPut(createKey(1, 501)));
+  }
+
+  @Test
   void retryWaitsForTheHolderOfItsRowWithoutDelayingIt() {
     byte[] key = createKey(1, 7);
     Transaction retry = cluster.beginStrict(1, loseAttempt(0, key));

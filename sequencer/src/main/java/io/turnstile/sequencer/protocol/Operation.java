@@ -84,8 +84,11 @@ public sealed interface Operation {
    * Waits for the earlier such requests that write what this one reads, or read what it writes.
    * Then locks the first key of each of {@code writes}, makes the writers of {@code reads} wait,
    * and reports the end of the log.
+   *
+   * @param shouldWait if false, it fails instead of queueing, and omits the keys that others hold
    */
-  record LockAccesses(long transactionId, ReadFootprint reads, List<KeyRange> writes)
+  record LockAccesses(
+      long transactionId, ReadFootprint reads, List<KeyRange> writes, boolean shouldWait)
       implements Operation {}
 
   /** Fails the transaction's operation if it is waiting for a lock. Has no outcome. */

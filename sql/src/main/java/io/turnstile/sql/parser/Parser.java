@@ -19,6 +19,8 @@ public final class Parser {
     /** Calls {@code setval}. */
     SET_SEQUENCE_VALUE,
     LOCK,
+    /** Locks rows with {@code NOWAIT} or {@code SKIP LOCKED}. */
+    LOCK_WITHOUT_WAIT,
     SKIP_LOCKED
   }
 

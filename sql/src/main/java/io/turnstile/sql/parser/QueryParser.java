@@ -315,6 +315,9 @@ final class QueryParser {
       throw SqlException.createUnsupported("FOR SHARE with NOWAIT or SKIP LOCKED");
     }
     tokens.getEffects().add(Parser.Effect.LOCK);
+    if (waitPolicy != WaitPolicy.WAIT) {
+      tokens.getEffects().add(Parser.Effect.LOCK_WITHOUT_WAIT);
+    }
     if (waitPolicy == WaitPolicy.SKIP_LOCKED) {
       tokens.getEffects().add(Parser.Effect.SKIP_LOCKED);
     }

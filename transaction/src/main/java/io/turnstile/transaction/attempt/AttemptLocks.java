@@ -160,10 +160,10 @@ final class AttemptLocks {
   }
 
   CompletableFuture<Void> lockRelations(Set<Long> requestedIds) {
-    return requestRelationLocks(requestedIds).thenCompose(_ -> refresher.refreshAfterLocks());
+    return requestRelationLocks(requestedIds, true).thenCompose(_ -> refresher.refreshAfterLocks());
   }
 
-  private CompletableFuture<Void> requestRelationLocks(Set<Long> requestedIds) {
+  private CompletableFuture<Void> requestRelationLocks(Set<Long> requestedIds, boolean shouldWait) {
     Set<Long> relationIds = new HashSet<>(remote.getLockedRelationIds());
     relationIds.addAll(requestedIds);
     // A retry requests its inherited locks again: a failover or a yield may have released them.
@@ -173,8 +173,9 @@ final class AttemptLocks {
     }
     hasRequestedRelationLocks = true;
     attempt.lifecycle().limitDuration();
-    attempt.writes().setLockedRelationIds(relationIds);
-    return remote.lockRelations(relationIds);
+    return remote
+        .lockRelations(relationIds, shouldWait)
+        .thenRun(() -> attempt.writes().setLockedRelationIds(relationIds));
   }
 
   /**
@@ -199,12 +200,18 @@ final class AttemptLocks {
       return DONE;
     }
     attempt.lifecycle().limitDuration();
-    return requestRelationLocks(lost == null ? Set.of() : lost.getRelationIdsToLock())
+    boolean shouldWait = contention.canWaitForRetryLocks();
+    return requestRelationLocks(lost == null ? Set.of() : lost.getRelationIdsToLock(), shouldWait)
         .thenCompose(
             _ ->
                 lost == null || lost.listReadsToLock().isEmpty()
                     ? DONE
-                    : remote.lockAccesses(lost.listReadsToLock(), lost.writes()))
+                    : remote.lockAccesses(lost.listReadsToLock(), lost.writes(), shouldWait))
+        .exceptionallyCompose(
+            failure ->
+                !shouldWait && Attempt.hasReason(failure, Reason.LOCK_NOT_AVAILABLE)
+                    ? DONE
+                    : CompletableFuture.failedFuture(failure))
         .thenCompose(
             _ ->
                 isReader()

@@ -298,6 +298,11 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public void disableRetryLockWaits() {
+    attempt.contention().disableRetryLockWaits();
+  }
+
+  @Override
   public boolean isRetry() {
     return attempt.contention().isRetry();
   }

@@ -54,7 +54,6 @@ public final class RemoteTransaction {
   /** Keys that the sequencer has reported as changed, so that any lock on them was lost. */
   private final Set<Long> changedHashes = new HashSet<>();
 
-  /** Others' writes there wait for this transaction, so only an explicit lock needs a request. */
   private List<KeyRange> lockedRanges = List.of();
 
   private long sessionCount;
@@ -252,13 +251,14 @@ public final class RemoteTransaction {
     if (changedHashes.contains(hash)) {
       return true;
     }
-    if (keyLocks.isLocked(hash, kind)
-        || (!lockedRelationIds.isEmpty() && lockedRelationIds.contains(Keys.getRelationId(key)))) {
-      return false;
-    }
-    return kind == LockKind.EXPLICIT
-        || lockedRanges.isEmpty()
-        || lockedRanges.stream().noneMatch(range -> range.contains(key));
+    return !keyLocks.isLocked(hash, kind) && (kind == LockKind.EXPLICIT || !areWritersBlocked(key));
+  }
+
+  /** A lock on a relation or a range delays writers, but excludes no explicit lock. */
+  private boolean areWritersBlocked(byte[] key) {
+    return (!lockedRelationIds.isEmpty() && lockedRelationIds.contains(Keys.getRelationId(key)))
+        || (!lockedRanges.isEmpty()
+            && lockedRanges.stream().anyMatch(range -> range.contains(key)));
   }
 
   private void forgetLocks() {
@@ -310,15 +310,16 @@ public final class RemoteTransaction {
    * Locks all keys of these relations. The commit ignores key locks from then on: their holders may
    * be waiting for this transaction.
    */
-  CompletableFuture<Void> lockRelations(Set<Long> relationIds) {
+  CompletableFuture<Void> lockRelations(Set<Long> relationIds, boolean shouldWait) {
     List<KeyRange> ranges = relationIds.stream().sorted().map(Keys::getRelationRange).toList();
-    return lockAccesses(ranges, ranges).thenRun(() -> lockedRelationIds = relationIds);
+    return lockAccesses(ranges, ranges, shouldWait).thenRun(() -> lockedRelationIds = relationIds);
   }
 
   /** See {@link Operation.LockAccesses}. */
-  CompletableFuture<Void> lockAccesses(List<KeyRange> reads, List<KeyRange> writes) {
+  CompletableFuture<Void> lockAccesses(
+      List<KeyRange> reads, List<KeyRange> writes, boolean shouldWait) {
     var footprint = new ReadFootprint(0, KeyHashes.NONE, reads);
-    return submit(new Operation.LockAccesses(id, footprint, writes))
+    return submit(new Operation.LockAccesses(id, footprint, writes, shouldWait))
         .thenAccept(this::requirePosition)
         .thenRun(() -> lockedRanges = reads);
   }
@@ -333,7 +334,8 @@ public final class RemoteTransaction {
       return CompletableFuture.completedFuture(null);
     }
     return submit(
-            new Operation.LockAccesses(id, Objects.requireNonNull(lastSubmittedReads), List.of()))
+            new Operation.LockAccesses(
+                id, Objects.requireNonNull(lastSubmittedReads), List.of(), true))
         .thenAccept(this::requirePosition);
   }
 

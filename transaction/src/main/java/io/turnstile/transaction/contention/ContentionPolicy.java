@@ -30,6 +30,7 @@ public final class ContentionPolicy {
   private final ConflictHistory conflicts;
   private final Map<byte[], Long> statementIdsByLockedKey = new TreeMap<>(Arrays::compareUnsigned);
   private volatile boolean isRetry;
+  private volatile boolean canWaitForRetryLocks = true;
   private OptionalLong stagingStatementId = OptionalLong.empty();
   private boolean shouldIgnoreReadProtections;
 
@@ -57,6 +58,15 @@ public final class ContentionPolicy {
 
   public boolean isRetry() {
     return isRetry;
+  }
+
+  public void disableRetryLockWaits() {
+    canWaitForRetryLocks = false;
+  }
+
+  /** A retry is likely to repeat the statement that refused to wait, perhaps not as its first. */
+  public boolean canWaitForRetryLocks() {
+    return canWaitForRetryLocks && conflicts.getLostAttempts().canWait();
   }
 
   public boolean hasHotRows(long statementId) {
@@ -105,7 +115,10 @@ public final class ContentionPolicy {
 
   /** Replaces {@link #endAttempt}. */
   public synchronized void recordLoss(LostAttempts.Loss loss) {
-    LostAttempts attempts = conflicts.getLostAttempts().add(loss, conflicts.getLockablePredicate());
+    LostAttempts attempts =
+        conflicts
+            .getLostAttempts()
+            .add(loss, canWaitForRetryLocks, conflicts.getLockablePredicate());
     conflicts.setLostAttempts(attempts);
     stagingStatementId.ifPresent(statementId -> statements.addStagedLoss(statementId, attempts));
   }

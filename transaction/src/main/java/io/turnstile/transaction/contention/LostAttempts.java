@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param writes single keys, likewise
  * @param lostPrefixes for each relation with a changed read, the key prefix of all reads there
  * @param largeRelationIds the relations of the attempts whose writes were too many to list
+ * @param canWait false if one of them had a statement that refuses to wait for locks
  */
 public record LostAttempts(
     int count,
@@ -30,12 +31,13 @@ public record LostAttempts(
     List<KeyRange> reads,
     List<KeyRange> writes,
     Map<Long, byte[]> lostPrefixes,
-    Set<Long> largeRelationIds) {
+    Set<Long> largeRelationIds,
+    boolean canWait) {
   /** An attempt with more writes than this is large. */
   public static final int MAX_WRITE_COUNT = 512;
 
   static final LostAttempts NONE =
-      new LostAttempts(0, Set.of(), List.of(), List.of(), Map.of(), Set.of());
+      new LostAttempts(0, Set.of(), List.of(), List.of(), Map.of(), Set.of(), true);
 
   /** After this many losses the lists have proved incomplete, and what encloses them is locked. */
   private static final int LOSS_COUNT_TO_WIDEN = 3;
@@ -60,7 +62,7 @@ public record LostAttempts(
       Set<Long> lostRelationIds,
       boolean isLarge) {}
 
-  LostAttempts add(Loss loss, LongPredicate isLockable) {
+  LostAttempts add(Loss loss, boolean couldLossWait, LongPredicate isLockable) {
     Map<Long, byte[]> prefixes = new TreeMap<>(lostPrefixes);
     Set<Long> relationIds = new HashSet<>(largeRelationIds);
     for (long relationId : loss.lostRelationIds) {
@@ -82,7 +84,8 @@ public record LostAttempts(
         listFirstRanges(Stream.concat(loss.reads.stream(), reads.stream())),
         listFirstRanges(Stream.concat(newWrites, writes.stream())),
         prefixes,
-        relationIds);
+        relationIds,
+        canWait && couldLossWait);
   }
 
   boolean isRetriedBy(long statementId) {
