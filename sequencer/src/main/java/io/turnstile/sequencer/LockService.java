@@ -32,6 +32,9 @@ final class LockService {
   /** A transaction can have this many locks whatever the others hold. */
   static final int LOCK_ALLOWANCE_COUNT = 1024;
 
+  /** A declaration of this many keys and ranges is accepted whatever the others hold. */
+  private static final int DECLARATION_ALLOWANCE_COUNT = 64;
+
   private final int maxLockCount;
   private final GroupCommit groupCommit;
   private final ConflictChecker checker;
@@ -223,7 +226,8 @@ final class LockService {
   void lockAccesses(OriginSession session, long requestId, Operation.LockAccesses lock) {
     TransactionState state = session.getOrCreateTransaction(lock.transactionId());
     ReadFootprint reads = lock.reads();
-    if (lock.writes().isEmpty() && readLocks.tryExtend(state.lockOwner, reads)) {
+    if (exceedsDeclarationCapacity(lock)
+        || (lock.writes().isEmpty() && readLocks.tryExtend(state.lockOwner, reads))) {
       replyWithLogEnd(session, requestId);
       return;
     }
@@ -243,6 +247,14 @@ final class LockService {
       readLocks.grant(declaration);
       replyWithLogEnd(session, requestId);
     }
+  }
+
+  /** Declarations take heap, and each new one is compared with all of them. */
+  private boolean exceedsDeclarationCapacity(Operation.LockAccesses lock) {
+    int elementCount =
+        lock.reads().points().values().length + lock.reads().ranges().size() + lock.writes().size();
+    return elementCount > DECLARATION_ALLOWANCE_COUNT
+        && readLocks.getDeclaredElementCount() > maxLockCount / 4;
   }
 
   /** The rows precede the grant, because the commits of their holders would wait for it. */

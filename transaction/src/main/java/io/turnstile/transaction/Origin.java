@@ -133,7 +133,8 @@ public final class Origin implements TransactionManager {
             commitLatencyNanos,
             new OriginStatistics());
     gate = new ReadGate(store, context.statistics());
-    contendedStatements = new ContendedStatements(context.clock());
+    contendedStatements =
+        new ContendedStatements(context.clock(), context.memoryBudget().getLimitBytes() / 8);
     digestSeed = environment.getRandom().nextLong();
   }
 

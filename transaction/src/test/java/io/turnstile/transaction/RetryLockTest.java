@@ -10,6 +10,7 @@ import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -21,8 +22,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RetryLockTest {
   private static final long STATEMENT_ID = 1;
   private static final int HOT_ROW_COUNT = 200;
+  private static final long MEMORY_BYTES = 4 << 20;
 
-  private final TestCluster cluster = new TestCluster(1, 3, 1024, TransactionLimits.DEFAULT);
+  private final TestCluster cluster =
+      new TestCluster(1, 3, 1024, TransactionLimits.DEFAULT, MEMORY_BYTES);
   private final Simulation simulation = cluster.simulation;
   private long nextValue = 1;
   private int commitCount;
@@ -128,6 +131,48 @@ final class RetryLockTest {
     simulation.await(startPut(createKey(3, 0)));
     scanAndWrite(retry, 300, createKey(2, 0));
     simulation.await(retry.commit());
+  }
+
+  @Test
+  void nodeForgetsTheOldestLostAccessesBeyondItsMemoryLimit() {
+    ClientHistory oldest = loseLargeAttempt(10);
+    for (int relationId = 11; relationId < 30; relationId++) {
+      var _ = loseLargeAttempt(relationId);
+    }
+    ClientHistory newest = loseLargeAttempt(30);
+
+    beginRetry(oldest);
+    beginRetry(newest);
+
+    simulation.await(startPut(createKey(10, 0)));
+    assertPending(startPut(createKey(30, 0)));
+  }
+
+  @Test
+  void sequencerOmitsLargeDeclarationsBeyondItsCapacity() {
+    List<Transaction> retries = new ArrayList<>();
+    for (int relationId = 10; relationId < 40; relationId++) {
+      retries.add(beginRetry(loseLargeAttempt(relationId)));
+    }
+
+    assertPending(startPut(createKey(10, 0)));
+    simulation.await(startPut(createKey(39, 0)));
+    retries.forEach(Transaction::close);
+    beginRetry(loseLargeAttempt(40));
+    assertPending(startPut(createKey(40, 0)));
+  }
+
+  private ClientHistory loseLargeAttempt(int relationId) {
+    var history = ClientHistory.create(_ -> true);
+    try (Transaction loser = beginRetry(history)) {
+      for (int row = 0; row < 600; row++) {
+        loser.get(createKey(relationId, row));
+      }
+      loser.put(createKey(relationId, 600), encodeValue(1));
+      simulation.await(startPut(createKey(relationId, 1)));
+      cluster.assertFails(loser.commit(), Reason.CONFLICT);
+    }
+    return history;
   }
 
   /** Like sysbench's clients, these choose other rows for each attempt. */

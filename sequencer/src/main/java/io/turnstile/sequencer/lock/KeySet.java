@@ -39,6 +39,10 @@ public final class KeySet {
     return this;
   }
 
+  int countElements() {
+    return hashes.size() + rangeEnds.size();
+  }
+
   /** Costs one lookup for each element of the smaller set. */
   boolean overlaps(KeySet other) {
     return (hashes.size() < other.hashes.size()

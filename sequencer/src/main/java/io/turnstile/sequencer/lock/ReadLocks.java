@@ -36,6 +36,10 @@ public final class ReadLocks {
       this.reads = reads;
       this.writes = writes;
     }
+
+    private int countElements() {
+      return reads.countElements() + writes.countElements();
+    }
   }
 
   private final LockTable lockTable;
@@ -44,15 +48,22 @@ public final class ReadLocks {
   private final Map<Long, Entry> grantedDeclarations = new LinkedHashMap<>();
   private final Map<Owner, Entry> waitingCommits = new LinkedHashMap<>();
   private long nextLockHash;
+  private long declaredElementCount;
 
   public ReadLocks(LockTable lockTable) {
     this.lockTable = lockTable;
+  }
+
+  /** Returns the number of hashes and ranges in all declarations. */
+  public long getDeclaredElementCount() {
+    return declaredElementCount;
   }
 
   /** Queues a declaration, which delays no commit before {@link #grant}. */
   public Entry declareAccesses(Owner owner, KeySet reads, KeySet writes) {
     Entry entry = createEntry(owner, reads, writes);
     declarations.put(entry.lockHash, entry);
+    declaredElementCount += entry.countElements();
     declarationsByOwner.computeIfAbsent(owner, _ -> new ArrayList<>()).add(entry);
     return entry;
   }
@@ -60,7 +71,12 @@ public final class ReadLocks {
   /** Adds {@code reads} to a granted declaration of {@code owner}; false if it has none. */
   public boolean tryExtend(Owner owner, ReadFootprint reads) {
     Optional<Entry> granted = findGrantedDeclaration(owner);
-    granted.ifPresent(entry -> entry.reads.add(reads.points(), reads.ranges()));
+    granted.ifPresent(
+        entry -> {
+          declaredElementCount -= entry.countElements();
+          entry.reads.add(reads.points(), reads.ranges());
+          declaredElementCount += entry.countElements();
+        });
     return granted.isPresent();
   }
 
@@ -121,6 +137,7 @@ public final class ReadLocks {
     }
     for (Entry entry : entries) {
       declarations.remove(entry.lockHash);
+      declaredElementCount -= entry.countElements();
       grantedDeclarations.remove(entry.lockHash);
     }
     return entries.stream().mapToLong(entry -> entry.lockHash).toArray();

@@ -83,7 +83,7 @@ public sealed interface Operation {
   /**
    * Waits for the earlier such requests that write what this one reads, or read what it writes.
    * Then locks the first key of each of {@code writes}, makes the writers of {@code reads} wait,
-   * and reports the end of the log.
+   * and reports the end of the log. Beyond the sequencer's capacity, a large one locks nothing.
    *
    * @param shouldWait if false, it fails instead of queueing, and omits the keys that others hold
    */

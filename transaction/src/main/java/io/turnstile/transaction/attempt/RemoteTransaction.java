@@ -273,7 +273,7 @@ public final class RemoteTransaction {
   }
 
   long estimateHeapBytes() {
-    return (long) HEAP_BYTES_PER_LOCK * getKeyLockCount();
+    return (long) HEAP_BYTES_PER_LOCK * (getKeyLockCount() + lockedRanges.size());
   }
 
   /** Releases the keys that it has first asked for since {@link #getKeyLockCount} was that. */

@@ -41,8 +41,16 @@ public final class ContendedStatements {
   /** By the statement that began to stage, for a retry on another connection. */
   private final Map<Long, StagedLoss> stagedLosses = new ConcurrentHashMap<>();
 
-  public ContendedStatements(Clock clock) {
+  private final RetainedLosses retainedLosses;
+
+  /** {@code maxLossBytes} bounds the key lists of all clients' lost attempts. */
+  public ContendedStatements(Clock clock, long maxLossBytes) {
     this.clock = clock;
+    retainedLosses = new RetainedLosses(maxLossBytes);
+  }
+
+  RetainedLosses getRetainedLosses() {
+    return retainedLosses;
   }
 
   public boolean hasHotRows(long statementId) {

@@ -46,7 +46,7 @@ public final class ContentionPolicy {
     }
     LostAttempts staged = statements.removeStagedLoss(statementId);
     if (staged.count() > conflicts.getLostAttempts().count()) {
-      conflicts.setLostAttempts(staged);
+      setLostAttempts(staged);
     }
     LostAttempts attempts = conflicts.getLostAttempts();
     if (attempts.count() == 0 || !attempts.isRetriedBy(statementId)) {
@@ -119,14 +119,14 @@ public final class ContentionPolicy {
         conflicts
             .getLostAttempts()
             .add(loss, canWaitForRetryLocks, conflicts.getLockablePredicate());
-    conflicts.setLostAttempts(attempts);
+    setLostAttempts(attempts);
     stagingStatementId.ifPresent(statementId -> statements.addStagedLoss(statementId, attempts));
   }
 
   /** Passes on the evidence of an attempt that had no conflict. */
   public synchronized void endAttempt(boolean hasCommittedWrites, Predicate<byte[]> wasWritten) {
-    if (hasCommittedWrites || isRetry) {
-      conflicts.setLostAttempts(LostAttempts.NONE);
+    if ((hasCommittedWrites || isRetry) && conflicts.getLostAttempts().count() > 0) {
+      setLostAttempts(LostAttempts.NONE);
     }
     statementIdsByLockedKey.forEach(
         (key, statementId) -> {
@@ -136,5 +136,9 @@ public final class ContentionPolicy {
             statements.recordUnusedLock(statementId, key);
           }
         });
+  }
+
+  private void setLostAttempts(LostAttempts attempts) {
+    statements.getRetainedLosses().setLostAttempts(conflicts, attempts);
   }
 }

@@ -88,6 +88,18 @@ public record LostAttempts(
         canWait && couldLossWait);
   }
 
+  long estimateListBytes() {
+    return Stream.concat(reads.stream(), writes.stream())
+        .mapToLong(LostAttempts::estimateBytes)
+        .sum();
+  }
+
+  /** Keeps the count and the prefixes, so that further losses still widen the locks. */
+  LostAttempts withoutLists() {
+    return new LostAttempts(
+        count, statementIds, List.of(), List.of(), lostPrefixes, largeRelationIds, canWait);
+  }
+
   boolean isRetriedBy(long statementId) {
     return isWidened() || statementIds.contains(statementId);
   }
@@ -127,9 +139,13 @@ public record LostAttempts(
     for (var iterator = ranges.iterator(); iterator.hasNext() && sizeBytes < MAX_LIST_BYTES; ) {
       KeyRange range = iterator.next();
       if (listed.add(range)) {
-        sizeBytes += RANGE_OVERHEAD_BYTES + range.start().length + range.end().length;
+        sizeBytes += estimateBytes(range);
       }
     }
     return List.copyOf(listed);
+  }
+
+  private static int estimateBytes(KeyRange range) {
+    return RANGE_OVERHEAD_BYTES + range.start().length + range.end().length;
   }
 }
