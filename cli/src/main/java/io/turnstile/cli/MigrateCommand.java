@@ -85,9 +85,13 @@ final class MigrateCommand {
           @Nullable String reverse,
       @Option(
               names = "--back",
+              fallbackValue = "true",
               description = "Return to PostgreSQL, after a cutover with --reverse.")
           boolean isBack,
-      @Option(names = "--skip-comparison", description = "Do not compare the rows.")
+      @Option(
+              names = "--skip-comparison",
+              fallbackValue = "true",
+              description = "Do not compare the rows.")
           boolean shouldSkipComparison,
       @Option(
               names = "--max-pause",

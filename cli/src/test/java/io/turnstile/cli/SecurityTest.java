@@ -77,6 +77,9 @@ final class SecurityTest {
       assertThatThrownBy(() -> Queries.execute(connection, "SELECT 1 / 0"))
           .hasMessageContaining("zero");
       Queries.execute(connection, "SELECT pg_create_logical_replication_slot('s', 'pgoutput')");
+      Queries.execute(
+          connection,
+          "CREATE SUBSCRIPTION s CONNECTION 'host=127.0.0.1 user=u' PUBLICATION p WITH (connect = false)");
     }
     String metrics = testCluster.sendRequest(createRequest(url + "/metrics", reader)).body();
     String alerts = Files.readString(TestCluster.DEPLOY_DIRECTORY.resolve("alerts.yml"));
