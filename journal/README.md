@@ -142,6 +142,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [Case mapping and regular expressions](case-mapping.md)
 - [Operators' files, a stalled log reader, and readiness](operator-input.md)
 - [Restoring to any moment](log-archive.md)
+- [Backups and archives on object storage](object-storage.md)
 - [Retention slots](retention-slots.md)
 - [Row changes in the log](row-changes.md)
 - [The change feed](change-feed.md)

@@ -28,6 +28,15 @@
       <outputDirectory>lib</outputDirectory>
     </dependencySet>
     <dependencySet>
+      <outputDirectory>lib/s3</outputDirectory>
+      <scope>provided</scope>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>software.amazon.*:*</include>
+        <include>org.reactivestreams:*</include>
+      </includes>
+    </dependencySet>
+    <dependencySet>
       <outputDirectory>lib/native</outputDirectory>
       <includes>
         <include>*:lz4-java</include>

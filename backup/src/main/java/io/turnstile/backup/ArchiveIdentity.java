@@ -62,11 +62,27 @@ record ArchiveIdentity(UUID archiveId, Location location, List<UUID> ownerEpochs
     return startRun(environment, directory, readLocation(directory));
   }
 
+  /** In a bucket, a copy is recognized by its bucket and prefix only. */
+  static ArchiveIdentity startRun(Environment environment, LogArchive archive) {
+    String path = archive.directory().toString();
+    return archive.isInBucket()
+        ? startRun(
+            environment,
+            archive.disk(),
+            archive.directory(),
+            new Location(path.hashCode(), 0, path, ""))
+        : startRun(environment, archive.directory());
+  }
+
   static ArchiveIdentity startRun(Environment environment, Path directory, Location location) {
+    return startRun(environment, environment.getDisk(), directory, location);
+  }
+
+  private static ArchiveIdentity startRun(
+      Environment environment, Disk disk, Path directory, Location location) {
     ArchiveIdentity previous = new ArchiveIdentity(environment.generateUuid(), location, List.of());
     try {
-      ArchiveIdentity stored =
-          readFile(getFile(environment.getDisk(), directory), location).orElse(previous);
+      ArchiveIdentity stored = readFile(getFile(disk, directory), location).orElse(previous);
       if (location.isCopyOf(stored.location)) {
         logNewId("directory=" + directory + " is a copy");
       } else {
@@ -80,7 +96,7 @@ record ArchiveIdentity(UUID archiveId, Location location, List<UUID> ownerEpochs
             location,
             Stream.concat(previous.ownerEpochs.stream(), Stream.of(environment.generateUuid()))
                 .toList())
-        .store(environment.getDisk(), directory);
+        .store(disk, directory);
   }
 
   UUID getOwnerEpoch() {
@@ -88,10 +104,12 @@ record ArchiveIdentity(UUID archiveId, Location location, List<UUID> ownerEpochs
   }
 
   /** Stores a new ID, because a clone owns the slot of the present one. */
-  ArchiveIdentity replaceId(Environment environment, Path directory) {
+  ArchiveIdentity replaceId(Environment environment, Disk disk, Path directory) {
+    ArchiveIdentity replacement =
+        new ArchiveIdentity(environment.generateUuid(), location, List.of(getOwnerEpoch()))
+            .store(disk, directory);
     logNewId("a clone of directory=" + directory + " has acquired its slot");
-    return new ArchiveIdentity(environment.generateUuid(), location, List.of(getOwnerEpoch()))
-        .store(environment.getDisk(), directory);
+    return replacement;
   }
 
   /** Requires that the present epoch has acquired the slot. */

@@ -11,7 +11,6 @@ import io.turnstile.sequencer.SlotChange;
 import io.turnstile.server.backup.BackupProtocol.ArchiveProgress;
 import io.turnstile.server.backup.BackupProtocol.CommittedSlots;
 import io.turnstile.transport.Address;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -41,7 +40,7 @@ final class ArchiveSlot {
   private final Environment environment;
   private final ClusterConnection cluster;
   private final ArchiveSources sources;
-  private final Path directory;
+  private final LogArchive archive;
   private ArchiveIdentity identity;
 
   /** What the archive has on its disk. */
@@ -57,12 +56,15 @@ final class ArchiveSlot {
   private long nextAdvanceNanos = System.nanoTime();
 
   ArchiveSlot(
-      Environment environment, ClusterConnection cluster, ArchiveSources sources, Path directory) {
+      Environment environment,
+      ClusterConnection cluster,
+      ArchiveSources sources,
+      LogArchive archive) {
     this.environment = environment;
     this.cluster = cluster;
     this.sources = sources;
-    this.directory = directory;
-    identity = ArchiveIdentity.startRun(environment, directory);
+    this.archive = archive;
+    identity = ArchiveIdentity.startRun(environment, archive);
   }
 
   /** Records that the archive has {@code durableCursor}, and returns the report of that. */
@@ -157,7 +159,7 @@ final class ArchiveSlot {
         slot.filter(found -> found.ownerEpoch().equals(identity.getOwnerEpoch()))
             .map(RetentionSlot::cursor);
     if (committedCursor.isPresent()) {
-      identity = identity.dropOldEpochs(environment.getDisk(), directory);
+      identity = identity.dropOldEpochs(archive.disk(), archive.directory());
       return result.viewPosition();
     }
     if (change instanceof SlotChange.Acquire) {
@@ -165,7 +167,7 @@ final class ArchiveSlot {
         throw new IllegalStateException(
             "the cluster has no free retention slot; see 'turnstile log slots'");
       }
-      identity = identity.replaceId(environment, directory);
+      identity = identity.replaceId(environment, archive.disk(), archive.directory());
     }
     nextCheckNanos = System.nanoTime();
     throw new IllegalStateException("the slot was dropped, or a clone has acquired it");

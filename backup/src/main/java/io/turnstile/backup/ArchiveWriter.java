@@ -5,14 +5,12 @@ import io.turnstile.backup.BackupException.Kind;
 import io.turnstile.join.JoinStatus;
 import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
-import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.CommitPoint;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.SegmentScrubber;
-import io.turnstile.log.SegmentedChangeLog;
 import io.turnstile.log.SlotCursor;
 import io.turnstile.log.Terms;
-import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
@@ -24,7 +22,6 @@ import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,12 +35,14 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows a cluster's log into a {@link LogArchive}, on the calling thread. Its last part is an
- * ordinary change log, so it takes only batches that chain.
+ * Follows a cluster's log into a {@link LogArchive}, on the calling thread. Its last part takes
+ * only batches that chain.
  */
 public final class ArchiveWriter implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ArchiveWriter.class);
@@ -55,11 +54,6 @@ public final class ArchiveWriter implements AutoCloseable {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final Duration CERTIFICATE_RELOAD_INTERVAL = Duration.ofSeconds(2);
   private static final Duration SEARCH_RETRY_INTERVAL = Duration.ofSeconds(2);
-
-  /** Without a pin, a change log purges only after a reset, and these limits prevent that too. */
-  private static final ChangeLogConfiguration LOG_CONFIGURATION =
-      new ChangeLogConfiguration(
-          Long.MAX_VALUE, ChronoUnit.FOREVER.getDuration(), 256 << 20, 32 << 20, 0);
 
   /** The outcome of searching one member's log for the start of a new part. */
   private sealed interface SearchResult {
@@ -86,7 +80,7 @@ public final class ArchiveWriter implements AutoCloseable {
 
   private final ReadFailures readFailures = new ReadFailures();
 
-  /** One for each part, oldest first. */
+  /** One for each part, oldest first; none in a bucket. */
   private final List<SegmentScrubber> scrubbers = new ArrayList<>();
 
   /** The log end of each replaying member when {@link #isReplayAdvancing} last saw it. */
@@ -95,7 +89,7 @@ public final class ArchiveWriter implements AutoCloseable {
   private long lastReplayProgressNanos;
   private int scrubberIndex;
   private long firstRefusalNanos;
-  private SegmentedChangeLog part;
+  private ArchivePart part;
   private boolean hasReadCatalog;
   private long nextReportNanos = System.nanoTime();
   private long nextCertificateReloadNanos = System.nanoTime();
@@ -106,20 +100,20 @@ public final class ArchiveWriter implements AutoCloseable {
   /** The highest end that a member had reported before the last reports. Others are lagging. */
   private LogPosition dueEnd = LogPosition.ZERO;
 
-  ArchiveWriter(Environment environment, ClusterConnection cluster, Path directory) {
+  ArchiveWriter(Environment environment, ClusterConnection cluster, LogArchive archive) {
     this.environment = environment;
-    Disk disk = environment.getDisk();
+    Path directory = archive.directory();
     this.cluster = cluster;
     admitVersion(cluster.status());
     network = cluster.network();
-    archive = new LogArchive(disk, directory);
+    this.archive = archive;
     sources = new ArchiveSources(network, cluster.listMemberAddresses());
     endpointPoller = new EndpointPoller(cluster.endpoints());
-    tableNames = new TableNames(disk, directory);
-    slot = new ArchiveSlot(environment, cluster, sources, directory);
-    part = archive.openLastPart(environment, LOG_CONFIGURATION);
+    tableNames = new TableNames(archive.disk(), directory);
+    slot = new ArchiveSlot(environment, cluster, sources, archive);
+    part = ArchivePart.openLastPart(environment, archive);
     scrubbers.addAll(archive.createEarlierScrubbers());
-    scrubbers.add(part.enableVerification());
+    part.enableVerification().ifPresent(scrubbers::add);
     String clusterId = cluster.status().clusterId();
     if (part.getBounds().isPresent() && !getEnd().clusterId().toString().equals(clusterId)) {
       part.close();
@@ -134,19 +128,21 @@ public final class ArchiveWriter implements AutoCloseable {
   }
 
   /**
-   * Creates or continues the archive in {@code directory}, and returns its end.
+   * Creates or continues the archive at {@code location}, and returns its end.
    *
    * @param shouldExit whether to return once every transaction acknowledged so far is archived
    * @param shouldStartAtEnd whether a new archive omits the log that the nodes have retained
    */
   public static LogPosition followLog(
-      ClusterEndpoints endpoints, Path directory, boolean shouldExit, boolean shouldStartAtEnd) {
+      ClusterEndpoints endpoints,
+      StorageLocation location,
+      boolean shouldExit,
+      boolean shouldStartAtEnd) {
+    var archive = new LogArchive(location.openDisk(), location.path());
     try (var cluster = ClusterConnection.open(endpoints)) {
-      return OutputDirectory.continueArchive(
-          "--archive",
-          directory,
+      Function<Environment, LogPosition> task =
           environment -> {
-            try (var writer = new ArchiveWriter(environment, cluster, directory)) {
+            try (var writer = new ArchiveWriter(environment, cluster, archive)) {
               if (shouldStartAtEnd) {
                 writer.skipRetainedLog();
               }
@@ -155,7 +151,10 @@ public final class ArchiveWriter implements AutoCloseable {
                       ? Optional.of(cluster.appendBarrierThroughAnyMember())
                       : Optional.empty());
             }
-          });
+          };
+      return archive.disk() instanceof ObjectDisk bucket
+          ? OutputDirectory.continueArchive("--archive", bucket, location.path(), task)
+          : OutputDirectory.continueArchive("--archive", location.path(), task);
     }
   }
 
@@ -300,7 +299,7 @@ public final class ArchiveWriter implements AutoCloseable {
 
   private CompletableFuture<Void> reportProgress() {
     nextReportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
-    syncAndVerifyPart();
+    CommitPoint durablePoint = explainDamage(part::syncIfDue);
     runScrubbers(selectScrubbers(), SegmentScrubber::runStep);
     dueEnd =
         sources.listSources().stream()
@@ -309,9 +308,7 @@ public final class ArchiveWriter implements AutoCloseable {
             .orElse(dueEnd);
     return sources.reportProgress(
         slot.recordProgress(
-            part.getBounds().isEmpty()
-                ? SlotCursor.UNKNOWN
-                : SlotCursor.of(part.getCommitPoint())));
+            part.getBounds().isEmpty() ? SlotCursor.UNKNOWN : SlotCursor.of(durablePoint)));
   }
 
   /**
@@ -463,10 +460,12 @@ public final class ArchiveWriter implements AutoCloseable {
   private void appendBatches(List<Batch> batches) {
     boolean isFirstAppend = !batches.isEmpty() && isLastPartEmpty();
     try {
-      batches.forEach(new LogCopier(part)::appendBatch);
+      batches.forEach(part::appendBatch);
     } catch (BackupException e) {
       // An append reports a damaged segment as a full disk.
-      syncAndVerifyPart();
+      if (!archive.isInBucket()) {
+        syncAndVerifyPart();
+      }
       throw e;
     }
     if (isFirstAppend) {
@@ -476,8 +475,12 @@ public final class ArchiveWriter implements AutoCloseable {
   }
 
   private void syncAndVerifyPart() {
+    var _ = explainDamage(part::sync);
+  }
+
+  private static CommitPoint explainDamage(Supplier<CommitPoint> sync) {
     try {
-      part.syncAndVerify();
+      return sync.get();
     } catch (MalformedDataException e) {
       throw new BackupException(
           Kind.MISMATCH,
@@ -488,7 +491,7 @@ public final class ArchiveWriter implements AutoCloseable {
 
   /** Returns the scrubber of the last part, and those of the earlier parts in turn. */
   private List<SegmentScrubber> selectScrubbers() {
-    if (scrubbers.size() == 1) {
+    if (scrubbers.size() <= 1) {
       return scrubbers;
     }
     scrubberIndex = (scrubberIndex + 1) % (scrubbers.size() - 1);
@@ -601,6 +604,8 @@ public final class ArchiveWriter implements AutoCloseable {
    * after the recovery shares no batch with the archive, so this searches every member's.
    */
   private void handleRecovery(Source recovered, boolean shouldWait) {
+    syncAndVerifyPart();
+    archive.clearCache();
     reportProgress().join();
     ArchiveSources.Snapshot members = sources.takeSnapshot();
     List<Source> candidates =
@@ -657,8 +662,8 @@ public final class ArchiveWriter implements AutoCloseable {
     tableNames.recordRecovery(start.position(), getEnd().position());
     tableNames.writeIfChanged();
     part.close();
-    part = SegmentedChangeLog.open(environment, archive.getNextPartDirectory(), LOG_CONFIGURATION);
-    scrubbers.add(part.enableVerification());
+    part = ArchivePart.createNextPart(environment, archive);
+    part.enableVerification().ifPresent(scrubbers::add);
     part.reset(start);
   }
 

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -43,6 +44,11 @@ public record BackupManifest(
   }
 
   static final int FORMAT_VERSION = 2;
+
+  /** Adds the field {@link #UPLOAD_FIELD}. */
+  private static final int BUCKET_FORMAT_VERSION = 3;
+
+  private static final String UPLOAD_FIELD = "upload";
 
   /** Marks a backup as unfinished while its work directory is being deleted. */
   static final String PENDING_FILE_NAME = "backup.json.pending";
@@ -97,17 +103,48 @@ public record BackupManifest(
       int version = tree.required("formatVersion").asInt();
       if (version == 1 && tree instanceof ObjectNode fields) {
         fields.put("clusterVersion", ClusterVersion.FIRST.number());
-      } else if (version != FORMAT_VERSION) {
-        throw new StateFile.UnsupportedVersionException(path, version, FORMAT_VERSION);
+      } else if (version != FORMAT_VERSION && version != BUCKET_FORMAT_VERSION) {
+        throw new StateFile.UnsupportedVersionException(path, version, BUCKET_FORMAT_VERSION);
       }
       Release.CURRENT.checkReads(
           "--backup " + backupDirectory,
           new ClusterVersion(tree.required("clusterVersion").asInt()));
       return JSON.treeToValue(tree, BackupManifest.class);
     } catch (JacksonException e) {
-      throw new BackupException(
-          Kind.MISMATCH, "path=" + path + " is damaged: " + e.getOriginalMessage());
+      throw createDamageError(path, e.getOriginalMessage());
     }
+  }
+
+  /** Returns empty for a backup whose shards are at the barrier. */
+  Optional<UploadedShards> readUpload(Disk disk, Path backupDirectory) {
+    if (formatVersion != BUCKET_FORMAT_VERSION) {
+      return Optional.empty();
+    }
+    Path path = backupDirectory.resolve(FILE_NAME);
+    try {
+      UploadedShards upload =
+          JSON.treeToValue(
+              JSON.readTree(disk.readAllBytes(path)).required(UPLOAD_FIELD), UploadedShards.class);
+      if (upload == null || upload.shardCursors().size() != shards.size()) {
+        throw createDamageError(path, "it lacks the cursor of a shard");
+      }
+      return Optional.of(upload);
+    } catch (JacksonException e) {
+      throw createDamageError(path, e.getOriginalMessage());
+    }
+  }
+
+  /** Commits a backup in a bucket, or returns false if that has another one. */
+  boolean createInBucket(ObjectDisk disk, Path backupDirectory, UploadedShards upload) {
+    ObjectNode fields = JSON.valueToTree(this);
+    fields.put("formatVersion", BUCKET_FORMAT_VERSION).set(UPLOAD_FIELD, JSON.valueToTree(upload));
+    return disk.createFile(
+        backupDirectory.resolve(FILE_NAME),
+        JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(fields));
+  }
+
+  private static BackupException createDamageError(Path path, String reason) {
+    return new BackupException(Kind.MISMATCH, "path=" + path + " is damaged: " + reason);
   }
 
   /** Returns {@code name} if it cannot leave the directory that it is resolved against. */

@@ -1,36 +1,27 @@
 package io.turnstile.backup;
 
-import io.turnstile.backup.BackupException.Kind;
-import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
-import io.turnstile.replication.LogReader;
 import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.DiskFile;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.MalformedDataException;
-import io.turnstile.runtime.Release;
 import io.turnstile.runtime.SystemDisk;
-import io.turnstile.server.ClusterVersionQuery;
-import io.turnstile.server.backup.BackupProtocol;
 import io.turnstile.snapshot.CopyProgress;
 import io.turnstile.storage.Store;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
-import io.turnstile.transport.RpcMethod;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Takes a backup the way a node joins, without becoming a member: it follows the log from a start
@@ -48,8 +39,6 @@ public final class BackupWriter {
     /** From now on, the output directory also holds the log until the backup ends. */
     void onDescriptorShortage();
   }
-
-  private static final Duration LOG_POLL_INTERVAL = Duration.ofMillis(50);
 
   /** RocksDB holds six descriptors, and up to ten table files even at its lowest limit. */
   private static final int DESCRIPTORS_PER_SHARD = 16;
@@ -69,16 +58,9 @@ public final class BackupWriter {
 
   private final Disk disk;
   private final Source source;
-  private final BackupSources sources;
   private final OfflineStore offline;
-  private final LogCopier log;
+  private final BackupSession session;
   private final ShardFetcher fetcher;
-
-  /** The log is fetched up to this position only. */
-  private LogPosition logLimit = LogPosition.MAX;
-
-  private long nextLogPollNanos = System.nanoTime();
-  private long lastLogProgressNanos = System.nanoTime();
 
   private BackupWriter(
       Environment environment,
@@ -87,9 +69,7 @@ public final class BackupWriter {
       OfflineStore offline,
       Path workDirectory) {
     this.source = source;
-    this.sources = sources;
     this.offline = offline;
-    log = new LogCopier(offline.getChangeLog());
     disk = environment.getDisk();
     fetcher =
         new ShardFetcher(
@@ -98,6 +78,8 @@ public final class BackupWriter {
             source.maxBytesPerSecond,
             offline.getStore(),
             workDirectory.resolve("incoming"));
+    var log = new LogCopier(offline.getChangeLog());
+    session = new BackupSession(sources, log.getEnd(), log::appendBatch, this::checkOutput);
   }
 
   /**
@@ -156,8 +138,7 @@ public final class BackupWriter {
     var sources =
         new BackupSources(
             source.network, environment.createEventLoop("backup-sources"), source.addresses);
-    Cursor start = appendBarrier(sources);
-    source.network.bindCluster(start.clusterId());
+    Cursor start = BackupSession.appendStartBarrier(sources);
     BackupManifest manifest;
     try (var offline = new OfflineStore(environment, workDirectory, source.shardCount, start)) {
       var writer = new BackupWriter(environment, source, sources, offline, workDirectory);
@@ -167,11 +148,11 @@ public final class BackupWriter {
       boolean keepsShardsOpen = true;
       List<Store.Checkpoint> checkpoints = new ArrayList<>();
       for (int shardIndex = 0; shardIndex < source.shardCount; shardIndex++) {
-        LogPosition position = writer.log.getEnd().position();
+        LogPosition position = writer.session.getEnd().position();
         if (keepsShardsOpen) {
           pin.moveTo(position);
         }
-        writer.await(writer.fetcher.fetchShard(shardIndex, position));
+        writer.session.await(writer.fetcher.fetchShard(shardIndex, position));
         if (keepsShardsOpen
             && groupSize < source.shardCount
             && !writer.hasSpareDescriptors(shardIndex + 1)) {
@@ -182,10 +163,11 @@ public final class BackupWriter {
           checkpoints.add(
               writer.replaceWithCheckpoint(checkpoints.size(), position, outputDirectory));
         }
-        listener.onShardCopied(shardIndex + 1, source.shardCount, writer.fetcher.getProgress());
+        listener.onShardCopied(
+            shardIndex + 1, source.shardCount, writer.fetcher.getDownloader().getProgress());
       }
-      Store.Digests expected = writer.appendEndBarrier();
-      ClusterVersion version = writer.fetchClusterVersion(expected.cursor());
+      Store.Digests expected = writer.session.appendEndBarrier();
+      ClusterVersion version = writer.session.fetchClusterVersion(expected.cursor());
       if (keepsShardsOpen) {
         writer.exportOpenShards(expected, outputDirectory);
       } else {
@@ -197,10 +179,9 @@ public final class BackupWriter {
     return manifest;
   }
 
-  private static Cursor appendBarrier(BackupSources sources) {
-    return sources
-        .call(BackupProtocol.APPEND_BARRIER, new RpcMethod.Empty(), ClusterConnection.CALL_TIMEOUT)
-        .join();
+  private void checkOutput() {
+    offline.checkNoShardIsLost();
+    fetcher.getDownloader().checkDisk();
   }
 
   private void retainOldFiles(Path outputDirectory, Optional<Path> baseDirectory) {
@@ -251,41 +232,16 @@ public final class BackupWriter {
       int shardIndex, LogPosition position, Path outputDirectory) {
     Path directory = BackupManifest.getShardDirectory(outputDirectory, shardIndex);
     Store.Checkpoint checkpoint =
-        await(offline.getStore().createCheckpoint(shardIndex, position, directory));
-    await(offline.getStore().deleteShard(shardIndex));
+        session.await(offline.getStore().createCheckpoint(shardIndex, position, directory));
+    session.await(offline.getStore().deleteShard(shardIndex));
     return checkpoint;
-  }
-
-  /** Ends the log at a new barrier, and returns the source's digests there. */
-  private Store.Digests appendEndBarrier() {
-    Cursor barrier = appendBarrier(sources);
-    lastLogProgressNanos = System.nanoTime();
-    logLimit = barrier.position();
-    Store.Digests digests =
-        await(
-            sources.call(
-                BackupProtocol.GET_DIGESTS, barrier.position(), ClusterConnection.CALL_TIMEOUT));
-    if (!digests.cursor().equals(barrier)) {
-      throw new MalformedDataException(
-          "the source has digests at cursor=" + digests.cursor() + "; expected " + barrier);
-    }
-    return digests;
-  }
-
-  /** An upgrade can have been finalized since the backup began. */
-  private ClusterVersion fetchClusterVersion(Cursor barrier) {
-    ClusterVersion version =
-        await(
-            sources.call(
-                ClusterVersionQuery.METHOD, barrier.position(), ClusterConnection.CALL_TIMEOUT));
-    Release.CURRENT.checkSupports("the cluster", version);
-    return version;
   }
 
   /** Brings every shard to the barrier, and checks its digest against the source's. */
   private void exportOpenShards(Store.Digests expected, Path outputDirectory) {
     Cursor barrier = expected.cursor();
-    Optional<Store.Digests> actual = await(offline.getStore().getDigests(barrier.position()));
+    Optional<Store.Digests> actual =
+        session.await(offline.getStore().getDigests(barrier.position()));
     if (!actual.equals(Optional.of(expected))) {
       throw new MalformedDataException(
           "the backup has digests=" + actual + "; the source has " + expected);
@@ -307,10 +263,10 @@ public final class BackupWriter {
     for (int startIndex = 0; startIndex < source.shardCount; startIndex += groupSize) {
       int endIndex = Math.min(startIndex + groupSize, source.shardCount);
       for (int shardIndex = startIndex; shardIndex < endIndex; shardIndex++) {
-        await(store.installShard(shardIndex, checkpoints.get(shardIndex)));
+        session.await(store.installShard(shardIndex, checkpoints.get(shardIndex)));
       }
       for (int shardIndex = startIndex; shardIndex < endIndex; shardIndex++) {
-        Optional<Long> digest = await(store.getShardDigest(shardIndex, barrier));
+        Optional<Long> digest = session.await(store.getShardDigest(shardIndex, barrier));
         Cursor cursor =
             replaceWithCheckpoint(shardIndex, barrier.position(), outputDirectory).cursor();
         if (!digest.equals(Optional.of(expected.shardDigests().get(shardIndex)))
@@ -340,72 +296,5 @@ public final class BackupWriter {
       offline.verifyTableFiles(paths);
     }
     return BackupManifest.create(barrier, version, shards);
-  }
-
-  /** Waits for {@code future} while following the log, so that the source need not retain it. */
-  private <T> T await(CompletableFuture<T> future) {
-    do {
-      pollLog();
-      offline.checkNoShardIsLost();
-      CopyProgress.Summary summary = fetcher.getProgress();
-      if (!summary.waitReason().isEmpty()) {
-        throw new BackupException(Kind.FAILURE, summary.waitReason());
-      }
-    } while (!OfflineStore.waitForCompletion(future, LOG_POLL_INTERVAL));
-    return future.join();
-  }
-
-  private void pollLog() {
-    if (System.nanoTime() - nextLogPollNanos < 0) {
-      return;
-    }
-    long byteCount;
-    do {
-      byteCount = fetchBatches();
-    } while (byteCount > LogReader.MAX_READ_BYTES / 2);
-    nextLogPollNanos = System.nanoTime() + LOG_POLL_INTERVAL.toNanos();
-  }
-
-  /** Returns the number of bytes appended. */
-  private long fetchBatches() {
-    Cursor end = log.getEnd();
-    if (!end.position().isBefore(logLimit)) {
-      return 0;
-    }
-    // A node whose writes hang keeps answering that its log has no further batch.
-    boolean isOverdue =
-        logLimit.isBefore(LogPosition.MAX)
-            && System.nanoTime() - lastLogProgressNanos >= ClusterConnection.CALL_TIMEOUT.toNanos();
-    List<Batch> batches =
-        sources.sendRequest(address -> readBatches(address, end, isOverdue)).join();
-    if (!batches.isEmpty()) {
-      lastLogProgressNanos = System.nanoTime();
-    }
-    long byteCount = 0;
-    for (Batch batch : batches) {
-      if (!batch.getEndCursor().position().isAfter(logLimit)) {
-        log.appendBatch(batch);
-        byteCount += batch.getBytes().length;
-      }
-    }
-    return byteCount;
-  }
-
-  private CompletableFuture<List<Batch>> readBatches(
-      Address address, Cursor end, boolean isOverdue) {
-    return LogCopier.startFetch(source.network, address, end)
-        .thenApply(
-            result -> {
-              if (result instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)
-                  && !(isOverdue && batches.isEmpty())) {
-                return batches;
-              }
-              throw new BackupException(
-                  Kind.FAILURE,
-                  "the source cannot continue the log from position="
-                      + end.position()
-                      + ": "
-                      + result);
-            });
   }
 }

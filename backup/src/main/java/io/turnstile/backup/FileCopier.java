@@ -5,6 +5,8 @@ import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.DiskFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
 
 /** Reads and writes the files of a backup. */
@@ -17,17 +19,28 @@ final class FileCopier {
   private FileCopier() {}
 
   static StoredFile describeFile(Disk disk, Path path) {
-    return readFile(disk, path, (_, _) -> {});
+    var checksum = new CRC32C();
+    long sizeBytes = readFile(disk, path, checksum, (_, _) -> {});
+    return new StoredFile(String.valueOf(path.getFileName()), sizeBytes, checksum.getValue());
   }
 
-  /** Copies durably, and describes the bytes that were copied. */
-  static StoredFile copyFile(Disk disk, Path source, Path target) {
-    try (DiskFile output = disk.openForWriting(target)) {
-      StoredFile description =
-          readFile(disk, source, (buffer, offset) -> writeRange(output, buffer, offset));
+  /** Concatenates {@code sources} durably, and describes the bytes that were copied. */
+  static StoredFile copyFiles(Disk sourceDisk, List<Path> sources, Disk targetDisk, Path target) {
+    var checksum = new CRC32C();
+    long sizeBytes = 0;
+    try (DiskFile output = targetDisk.openForWriting(target)) {
+      for (Path source : sources) {
+        long startOffset = sizeBytes;
+        sizeBytes +=
+            readFile(
+                sourceDisk,
+                source,
+                checksum,
+                (buffer, offset) -> writeRange(output, buffer, startOffset + offset));
+      }
       output.sync();
-      return description;
     }
+    return new StoredFile(String.valueOf(target.getFileName()), sizeBytes, checksum.getValue());
   }
 
   /** Writes the next range of a file that is written sequentially. */
@@ -39,11 +52,11 @@ final class FileCopier {
     }
   }
 
-  private static StoredFile readFile(
-      Disk disk, Path path, java.util.function.ObjLongConsumer<ByteBuffer> consumer) {
+  /** Returns the file's size. */
+  private static long readFile(
+      Disk disk, Path path, CRC32C checksum, ObjLongConsumer<ByteBuffer> consumer) {
     try (DiskFile input = disk.openForReading(path)) {
       long sizeBytes = input.getSizeBytes();
-      var checksum = new CRC32C();
       ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(sizeBytes, BUFFER_BYTES));
       for (long offset = 0; offset < sizeBytes; offset += BUFFER_BYTES) {
         input.readFully(
@@ -51,7 +64,7 @@ final class FileCopier {
         checksum.update(buffer.flip());
         consumer.accept(buffer.flip(), offset);
       }
-      return new StoredFile(String.valueOf(path.getFileName()), sizeBytes, checksum.getValue());
+      return sizeBytes;
     }
   }
 }

@@ -16,7 +16,6 @@ import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.Release;
 import io.turnstile.runtime.StateFile;
-import io.turnstile.runtime.SystemDisk;
 import io.turnstile.runtime.VersionMarker;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -48,22 +47,31 @@ public record LogArchive(Disk disk, Path directory) {
   private static final String PRUNED_PART_NAME = "log-pruned";
 
   /** Fails unless {@code directory} has a log that this release reads. */
-  public static LogArchive openExisting(String optionName, Path directory) {
-    var archive = new LogArchive(new SystemDisk(), directory);
+  public static LogArchive openExisting(String optionName, StorageLocation location) {
+    Path directory = location.path();
+    var archive = new LogArchive(location.openDisk(), directory);
+    if (archive.isInBucket()) {
+      // The disk keeps what it reads first, and a manifest must not be newer than its listing.
+      Stream.concat(Stream.of(directory), archive.listPartDirectories().stream())
+          .filter(LogArchive::isArchivePart)
+          .forEach(path -> new LogInspector(archive.disk, path).findMark());
+    }
     Release.CURRENT.checkReads(
-        optionName + " " + directory, new VersionMarker(archive.disk, directory).readVersion());
+        optionName + " " + location, new VersionMarker(archive.disk, directory).readVersion());
     if (archive.listParts().isEmpty()) {
-      throw BackupException.createInvalidValueError(optionName, directory + " has no change log");
+      throw BackupException.createInvalidValueError(optionName, location + " has no change log");
     }
     return archive;
   }
 
-  /** Deletes the segments that no restore from the backup in {@code backupDirectory} needs. */
-  public static PruneResult pruneArchive(Path archiveDirectory, Path backupDirectory) {
-    Cursor backup = BackupManifest.read(new SystemDisk(), backupDirectory).toCursor();
+  /** Deletes the segments that no restore from the backup at {@code backupLocation} needs. */
+  public static PruneResult pruneArchive(
+      StorageLocation archiveLocation, StorageLocation backupLocation) {
+    Cursor backup =
+        BackupManifest.read(backupLocation.openDisk(), backupLocation.path()).toCursor();
     try {
       return new PruneResult(
-          openExisting("--archive", archiveDirectory).deleteBefore(backup), backup.position());
+          openExisting("--archive", archiveLocation).deleteBefore(backup), backup.position());
     } catch (MalformedDataException e) {
       throw OutputDirectory.translateFailure(e);
     }
@@ -99,12 +107,30 @@ public record LogArchive(Disk disk, Path directory) {
     }
   }
 
-  /** Opens the last part for appending. Keeps every intact batch, and fails if it is damaged. */
-  SegmentedChangeLog openLastPart(Environment environment, ChangeLogConfiguration configuration) {
+  boolean isInBucket() {
+    return disk instanceof ObjectDisk;
+  }
+
+  /** Makes the next reads show the changes of other processes. */
+  void clearCache() {
+    if (disk instanceof ObjectDisk bucket) {
+      bucket.clearCache();
+    }
+  }
+
+  /** Returns the directory of the part that a writer continues or creates. */
+  Path prepareLastPart() {
     deleteUnusedPart();
     storeStart();
+    // A bucket's manifest is to be read before the listing.
+    clearCache();
     List<Path> paths = listPartDirectories();
-    Path path = paths.isEmpty() ? getNextPartDirectory() : paths.getLast();
+    return paths.isEmpty() ? getNextPartDirectory() : paths.getLast();
+  }
+
+  /** Opens the last part for appending. Keeps every intact batch, and fails if it is damaged. */
+  SegmentedChangeLog openLastPart(Environment environment, ChangeLogConfiguration configuration) {
+    Path path = prepareLastPart();
     try {
       new LogInspector(disk, path).prepareCommittedLog();
     } catch (MalformedDataException e) {
@@ -132,7 +158,7 @@ public record LogArchive(Disk disk, Path directory) {
         logger.warn(
             "The segments in directory={}, from before a forced recovery, are missing. No restore can pass them: unless a backup is from after that recovery, take one now. 'turnstile log prune' with that backup ends this warning",
             path);
-      } else {
+      } else if (!isInBucket()) {
         scrubbers.add(part.createScrubber());
       }
     }
@@ -390,10 +416,18 @@ public record LogArchive(Disk disk, Path directory) {
     }
   }
 
-  /** Renames first, so that an interruption leaves no part that looks damaged. */
+  /**
+   * Renames first, so that an interruption leaves no part that looks damaged. In a bucket, it
+   * leaves a part whose oldest segments are pruned.
+   */
   private int deletePart(LogInspector part) {
     int segmentCount = part.hasLostAllSegments() ? 0 : part.listSegmentStarts().size();
     part.tryMarkPruned();
+    if (isInBucket()) {
+      disk.listDirectory(part.directory(), "\\d+\\.log").forEach(disk::deleteRecursively);
+      disk.deleteRecursively(part.directory());
+      return segmentCount;
+    }
     disk.rename(part.directory(), directory.resolve(PRUNED_PART_NAME));
     disk.syncDirectory(directory);
     disk.deleteRecursively(directory.resolve(PRUNED_PART_NAME));

@@ -107,6 +107,25 @@ final class OutputDirectory {
         });
   }
 
+  /** Runs {@code writer} on a prefix that is empty or holds a log archive, and takes its lock. */
+  static <T> T continueArchive(
+      String optionName, ObjectDisk disk, Path directory, Function<Environment, T> writer) {
+    Path lockFile = directory.resolve(ARCHIVE_LOCK_FILE_NAME);
+    if (!disk.listDirectory(directory).isEmpty() && !disk.exists(lockFile)) {
+      throw new BackupException(
+          Kind.INVALID_ARGUMENTS,
+          "%s %s must be an archive or have no objects"
+              .formatted(optionName, new StorageLocation.Bucket(directory)));
+    }
+    try (var environment = new SystemEnvironment()) {
+      environment.getVersionGate().attachMarker(new VersionMarker(disk, directory));
+      disk.takeLock(lockFile, environment.generateUuid());
+      return writer.apply(environment);
+    } catch (RuntimeException e) {
+      throw translateFailure(e);
+    }
+  }
+
   /** Runs {@code writer} in a directory that is empty, absent or holds a log archive. */
   static <T> T continueArchive(String optionName, Path directory, Function<Environment, T> writer) {
     var disk = new SystemDisk();

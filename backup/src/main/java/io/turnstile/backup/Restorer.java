@@ -1,17 +1,14 @@
 package io.turnstile.backup;
 
 import io.turnstile.backup.BackupException.Kind;
-import io.turnstile.backup.BackupManifest.StoredFile;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.membership.identity.OfflineIdentity;
 import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
-import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.VersionGate;
 import io.turnstile.runtime.VersionMarker;
-import io.turnstile.storage.Store;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -29,10 +26,10 @@ public final class Restorer {
    * @param beforeTime exclusive, or {@link Instant#MAX}
    */
   public record Request(
-      Path backupDirectory,
+      StorageLocation backup,
       Path dataDirectory,
       boolean isReplica,
-      Optional<Path> archiveDirectory,
+      Optional<StorageLocation> archive,
       LogPosition lastPosition,
       Instant beforeTime) {}
 
@@ -78,13 +75,16 @@ public final class Restorer {
 
   /** The log comes first and the identity last, so that a node refuses an interrupted restore. */
   private Result writeDirectory(Environment environment) {
-    BackupManifest manifest = BackupManifest.read(environment.getDisk(), request.backupDirectory);
+    Disk backupDisk = request.backup.openDisk();
+    BackupManifest manifest = BackupManifest.read(backupDisk, request.backup.path());
+    var shards =
+        new ShardRestorer(backupDisk, request.backup.path(), manifest, this::checkNotCancelled);
     int shardCount = manifest.shards().size();
     Cursor cursor = manifest.toCursor();
     LogArchive archive =
         request
-            .archiveDirectory
-            .map(directory -> LogArchive.openExisting("--archive", directory))
+            .archive
+            .map(location -> LogArchive.openExisting("--archive", location))
             .orElse(null);
     if (archive != null) {
       archive.checkContains(cursor);
@@ -93,15 +93,10 @@ public final class Restorer {
     gate.attachMarker(new VersionMarker(environment.getDisk(), request.dataDirectory));
     gate.admitVersion(new ClusterVersion(manifest.clusterVersion()));
     Cursor end;
-    try (var offline = new OfflineStore(environment, request.dataDirectory, shardCount, cursor)) {
-      for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
-        Path directory = request.dataDirectory.resolve("restoring");
-        copyShard(environment.getDisk(), manifest, shardIndex, directory);
-        offline
-            .getStore()
-            .installShard(shardIndex, Store.Checkpoint.ofUnverifiedDirectory(cursor, directory))
-            .join();
-      }
+    try (var offline =
+        new OfflineStore(environment, request.dataDirectory, shardCount, shards.getLogStart())) {
+      shards.restoreShards(
+          offline, environment.getDisk(), request.dataDirectory.resolve("restoring"));
       end = archive == null ? cursor : replayArchive(archive, manifest, offline);
       offline.checkNoShardIsLost();
       cursor = request.isReplica ? end : Cursor.createInitial(environment.generateUuid());
@@ -130,23 +125,5 @@ public final class Restorer {
             });
     offline.waitUntilApplied(end.position());
     return end;
-  }
-
-  private void copyShard(Disk disk, BackupManifest manifest, int shardIndex, Path directory) {
-    disk.createDirectories(directory);
-    for (StoredFile expected : manifest.shards().get(shardIndex)) {
-      checkNotCancelled();
-      Path source =
-          BackupManifest.getShardDirectory(request.backupDirectory, shardIndex)
-              .resolve(expected.name());
-      if (!disk.exists(source)) {
-        throw new MalformedDataException("the backup is damaged: path=" + source + " is missing");
-      }
-      StoredFile actual = FileCopier.copyFile(disk, source, directory.resolve(expected.name()));
-      if (!actual.equals(expected)) {
-        throw new MalformedDataException(
-            "the backup is damaged: path=" + source + " is " + actual + "; expected " + expected);
-      }
-    }
   }
 }

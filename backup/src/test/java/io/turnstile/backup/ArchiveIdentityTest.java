@@ -101,7 +101,7 @@ final class ArchiveIdentityTest {
             directory,
             environment ->
                 ArchiveIdentity.startRun(environment, directory)
-                    .replaceId(environment, directory)
+                    .replaceId(environment, environment.getDisk(), directory)
                     .archiveId());
     assertThat(newId).isNotEqualTo(archiveId).isEqualTo(loadArchiveId(directory));
   }

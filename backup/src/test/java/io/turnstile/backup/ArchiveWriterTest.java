@@ -16,6 +16,8 @@ import io.turnstile.log.SegmentedChangeLog;
 import io.turnstile.log.SlotCursor;
 import io.turnstile.log.Terms;
 import io.turnstile.replication.LogReader;
+import io.turnstile.runtime.Disk;
+import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.sequencer.SlotChange;
 import io.turnstile.server.NodeStatus;
@@ -60,6 +62,9 @@ final class ArchiveWriterTest {
   private final List<Batch> recovered =
       extendHistory(original.subList(0, 10), Terms.RECOVERY_GAP, 20);
 
+  /** Holds the archive instead of {@link #directory}, if present. */
+  private Optional<MemoryObjectStore> bucket = Optional.empty();
+
   @AfterEach
   void closeMembers() {
     members.forEach(member -> member.network.close());
@@ -73,6 +78,33 @@ final class ArchiveWriterTest {
     addMember(recovered.subList(15, 30));
     archiveOnce(recovered);
     assertArchiveHas(recovered);
+  }
+
+  @Test
+  void continuesAfterARecoveryInABucketAndPrunesTheDiscardedPart() {
+    bucket = Optional.of(new MemoryObjectStore());
+    StubMember survivor = addMember(original);
+    archiveOnce(original);
+    survivor.batches = recovered.subList(5, 30);
+    archiveOnce(recovered);
+    assertArchiveHas(recovered);
+    assertThat(openArchive().listPartDirectories()).hasSize(2);
+    assertThat(openArchive().deleteBefore(getEnd(recovered, 25))).isPositive();
+    assertThat(openArchive().listPartDirectories()).hasSize(1);
+    archiveOnce(recovered);
+    assertArchiveHas(recovered.subList(10, 30));
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void continuesInABucketIfTheSurvivorIsDamagedAtTheStartOfTheArchive() {
+    bucket = Optional.of(new MemoryObjectStore());
+    StubMember survivor = addMember(original.subList(5, 50));
+    archiveOnce(original);
+    survivor.batches = recovered;
+    survivor.damageRange(3, 8);
+    archiveOnce(recovered);
+    assertArchiveHas(recovered.subList(5, 30));
   }
 
   @Test
@@ -453,7 +485,7 @@ final class ArchiveWriterTest {
 
   private void assertArchiveHas(List<Batch> expected) {
     List<Cursor> ends = new ArrayList<>();
-    new LogArchive(new SystemDisk(), directory)
+    openArchive()
         .visitBatches(LogPosition.ZERO, LogPosition.MAX, batch -> ends.add(batch.getEndCursor()));
     assertThat(ends).isEqualTo(expected.stream().map(Batch::getEndCursor).toList());
   }
@@ -493,17 +525,23 @@ final class ArchiveWriterTest {
     NettyNetwork network = NettyNetwork.createClient(Optional.empty());
     network.bindCluster(CLUSTER_ID);
     try (var cluster = new ClusterConnection(new StubEndpoints(status), network, status)) {
+      LogArchive archive = openArchive();
+      Function<Environment, Boolean> task =
+          environment -> {
+            try (var writer = new ArchiveWriter(environment, cluster, archive)) {
+              action.accept(writer);
+              return true;
+            }
+          };
       var _ =
-          OutputDirectory.continueArchive(
-              "--archive",
-              directory,
-              environment -> {
-                try (var writer = new ArchiveWriter(environment, cluster, directory)) {
-                  action.accept(writer);
-                  return true;
-                }
-              });
+          archive.disk() instanceof ObjectDisk disk
+              ? OutputDirectory.continueArchive("--archive", disk, directory, task)
+              : OutputDirectory.continueArchive("--archive", directory, task);
     }
+  }
+
+  private LogArchive openArchive() {
+    return new LogArchive(bucket.<Disk>map(ObjectDisk::new).orElseGet(SystemDisk::new), directory);
   }
 
   private record StubEndpoints(NodeStatus status) implements ClusterEndpoints {

@@ -42,6 +42,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
     Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
     root.addAppender(isNode ? new NonBlockingAppender(loggerContext, appender) : appender);
     root.setLevel(Level.toLevel(System.getProperty("turnstile.log.level"), Level.INFO));
+    // The S3 client's other messages can quote credentials.
+    loggerContext.getLogger("software.amazon").setLevel(Level.ERROR);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 

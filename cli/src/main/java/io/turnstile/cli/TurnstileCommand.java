@@ -1,6 +1,7 @@
 package io.turnstile.cli;
 
 import io.turnstile.backup.BackupException;
+import io.turnstile.backup.StorageLocation;
 import io.turnstile.cli.backup.BackupCommand;
 import io.turnstile.cli.backup.LogCommand;
 import io.turnstile.cli.backup.RestoreCommand;
@@ -87,6 +88,7 @@ public final class TurnstileCommand {
     subcommands.forEach(root::addSubcommand);
     return root.registerConverter(Address.class, TurnstileCommand::parseAddress)
         .registerConverter(Path.class, Options::parsePath)
+        .registerConverter(StorageLocation.class, TurnstileCommand::parseLocation)
         .registerConverter(Instant.class, Units::parseTime)
         .registerConverter(Duration.class, Units::parseDuration)
         .setCaseInsensitiveEnumValuesAllowed(true)
@@ -101,6 +103,17 @@ public final class TurnstileCommand {
       return Address.parse(text.strip());
     } catch (IllegalArgumentException e) {
       throw new TypeConversionException("'" + text + "' is not HOST:PORT");
+    }
+  }
+
+  private static StorageLocation parseLocation(String text) {
+    if (!text.startsWith(StorageLocation.Bucket.SCHEME)) {
+      return new StorageLocation.Directory(Options.parsePath(text));
+    }
+    try {
+      return StorageLocation.Bucket.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw new TypeConversionException(e.getMessage());
     }
   }
 

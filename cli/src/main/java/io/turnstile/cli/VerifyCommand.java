@@ -3,12 +3,12 @@ package io.turnstile.cli;
 import io.turnstile.backup.ArchiveRepair;
 import io.turnstile.backup.ClusterConnection;
 import io.turnstile.backup.LogArchive;
+import io.turnstile.backup.StorageLocation;
 import io.turnstile.server.NodeStatus;
 import io.turnstile.server.http.NodeRoutes.VerifyRequest;
 import io.turnstile.server.verify.VerifyReport;
 import io.turnstile.server.verify.VerifyReport.Outcome;
 import io.turnstile.transport.Address;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -44,9 +44,9 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Option(
       names = "--archive",
-      paramLabel = "DIR",
+      paramLabel = "LOCATION",
       description = "A log archive, which decides the keys whose last write no node's log has.")
-  private @Nullable Path archiveDirectory;
+  private @Nullable StorageLocation archiveLocation;
 
   @Option(
       names = "--keep-node",
@@ -63,8 +63,8 @@ final class VerifyCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     Optional<LogArchive> archive =
-        Optional.ofNullable(archiveDirectory)
-            .map(path -> LogArchive.openExisting("--archive", path));
+        Optional.ofNullable(archiveLocation)
+            .map(location -> LogArchive.openExisting("--archive", location));
     var request =
         new VerifyRequest(timeout.toMillis(), archive.isPresent(), keptNodeId, skipsIndexes);
     try (NodeClient client = endpoints.createClient()) {

@@ -470,8 +470,8 @@ class BackupTest {
     assertRestoreFails(target, ExitCode.MISMATCH, "not a plain file name");
     Files.writeString(manifest, json.substring(0, json.length() / 2));
     assertRestoreFails(target, ExitCode.MISMATCH, "is damaged");
-    Files.writeString(manifest, "{\"formatVersion\": 3}");
-    assertRestoreFails(target, ExitCode.FAILURE, "formatVersion=3");
+    Files.writeString(manifest, "{\"formatVersion\": 4}");
+    assertRestoreFails(target, ExitCode.FAILURE, "formatVersion=4");
     Files.writeString(manifest, "{\"formatVersion\": 2, \"clusterVersion\": 99}");
     assertRestoreFails(target, ExitCode.FAILURE, "clusterVersion=99");
     Files.delete(manifest);

@@ -46,7 +46,7 @@ final class PathOptionTest {
     assertThat(listCommandLines())
         .contains(
             "turnstile backup --secrets-dir=" + URL,
-            "turnstile log dump --archive=" + URL,
+            "turnstile log dump --data-dir=" + URL,
             "turnstile start --config=" + URL);
   }
 

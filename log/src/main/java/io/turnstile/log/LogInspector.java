@@ -206,12 +206,12 @@ public record LogInspector(Disk disk, Path directory) {
       return 0;
     }
     var markers = new SegmentMarkers(disk, directory);
-    markers.tryMarkPrunedBefore(starts.get(count));
+    boolean isMarked = markers.tryMarkPrunedBefore(starts.get(count));
     for (LogPosition start : starts.subList(0, count)) {
       disk.deleteRecursively(SegmentFile.getPath(directory, start));
       disk.syncDirectory(directory);
       // A full disk may have refused the marker until now.
-      markers.tryMarkPrunedBefore(starts.get(count));
+      isMarked = isMarked || markers.tryMarkPrunedBefore(starts.get(count));
     }
     return count;
   }

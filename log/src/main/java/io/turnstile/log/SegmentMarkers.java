@@ -35,12 +35,14 @@ record SegmentMarkers(Disk disk, Path directory) {
   }
 
   /** Keeps the previous marker too, because a concurrent listing can miss the new one. */
-  void tryMarkPrunedBefore(LogPosition position) {
-    if (tryCreateFile(getPath(PRUNED_PREFIX, position))) {
+  boolean tryMarkPrunedBefore(LogPosition position) {
+    boolean isMarked = tryCreateFile(getPath(PRUNED_PREFIX, position));
+    if (isMarked) {
       listPositions(PRUNED_PREFIX).reversed().stream()
           .skip(2)
           .forEach(older -> disk.deleteRecursively(getPath(PRUNED_PREFIX, older)));
     }
+    return isMarked;
   }
 
   void tryMarkWholeLogPruned() {

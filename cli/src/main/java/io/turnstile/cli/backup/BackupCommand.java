@@ -1,7 +1,9 @@
 package io.turnstile.cli.backup;
 
 import io.turnstile.backup.BackupManifest;
+import io.turnstile.backup.BackupUploader;
 import io.turnstile.backup.BackupWriter;
+import io.turnstile.backup.StorageLocation;
 import io.turnstile.cli.EndpointOptions;
 import io.turnstile.cli.ExitCode;
 import io.turnstile.cli.OptionDefaults;
@@ -38,10 +40,10 @@ public final class BackupCommand implements Callable<Integer> {
   @Option(
       names = "--output",
       required = true,
-      paramLabel = "DIRECTORY",
+      paramLabel = "LOCATION",
       description =
-          "A new or empty directory, or that of an interrupted backup, which is continued.")
-  private Path outputDirectory;
+          "A new or empty directory, that of an interrupted backup, which is continued, or s3://BUCKET/PREFIX.")
+  private StorageLocation output;
 
   @Option(
       names = "--base",
@@ -61,6 +63,9 @@ public final class BackupCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     maxBytesPerSecond.ifPresent(
         rate -> Options.checkRange("--max-rate", rate, MIN_BYTES_PER_SECOND, Long.MAX_VALUE));
+    if (baseDirectory.isPresent() && output instanceof StorageLocation.Bucket) {
+      throw Options.createUsageError("--base needs a directory as --output");
+    }
     PrintWriter errorOutput = spec.commandLine().getErr();
     var listener =
         new BackupWriter.Listener() {
@@ -82,13 +87,12 @@ public final class BackupCommand implements Callable<Integer> {
                 "Too few file descriptors for all shards: --output also holds the log until the backup ends. A higher 'ulimit -n' avoids that");
           }
         };
+    OptionalLong rateLimit = maxBytesPerSecond.map(OptionalLong::of).orElse(OptionalLong.empty());
     BackupManifest manifest =
-        BackupWriter.writeBackup(
-            endpoints,
-            outputDirectory,
-            baseDirectory,
-            maxBytesPerSecond.map(OptionalLong::of).orElse(OptionalLong.empty()),
-            listener);
+        output instanceof StorageLocation.Bucket bucket
+            ? BackupUploader.uploadBackup(endpoints, bucket, rateLimit, listener)
+            : BackupWriter.writeBackup(
+                endpoints, output.path(), baseDirectory, rateLimit, listener);
     spec.commandLine()
         .getOut()
         .println(
@@ -99,7 +103,7 @@ public final class BackupCommand implements Callable<Integer> {
                 + ": "
                 + Units.formatSize(manifest.sumFileBytes())
                 + " in "
-                + outputDirectory);
+                + output);
     return ExitCode.SUCCESS;
   }
 }

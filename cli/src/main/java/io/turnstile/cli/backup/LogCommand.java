@@ -3,13 +3,13 @@ package io.turnstile.cli.backup;
 import io.turnstile.backup.ArchiveWriter;
 import io.turnstile.backup.LogArchive;
 import io.turnstile.backup.SlotAdministrator;
+import io.turnstile.backup.StorageLocation;
 import io.turnstile.cli.EndpointOptions;
 import io.turnstile.cli.OptionDefaults;
 import io.turnstile.cli.OutputFormat;
 import io.turnstile.cli.TextTable;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.RetentionSlot;
-import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,7 +38,7 @@ public final class LogCommand {
   @Command(
       name = "archive",
       description = {
-        "Follow the log into a directory, for 'turnstile restore --archive'.",
+        "Follow the log into a directory or s3://BUCKET/PREFIX, for 'turnstile restore --archive'.",
         "Connects to the peer addresses, so --secrets-dir needs backup.crt and backup.key as well as ca.crt and pgpass."
       },
       defaultValueProvider = OptionDefaults.class)
@@ -49,9 +49,9 @@ public final class LogCommand {
     @Option(
         names = "--archive",
         required = true,
-        paramLabel = "DIRECTORY",
-        description = "A new or empty directory, or an archive, which is continued.")
-    private Path directory;
+        paramLabel = "LOCATION",
+        description = "A new or empty directory or S3 prefix; or an archive, which is continued.")
+    private StorageLocation archive;
 
     @Option(
         names = "--once",
@@ -68,8 +68,8 @@ public final class LogCommand {
 
     @Override
     public void run() {
-      LogPosition end = ArchiveWriter.followLog(endpoints, directory, shouldExit, shouldStartAtEnd);
-      spec.commandLine().getOut().println("Archived through position " + end + " in " + directory);
+      LogPosition end = ArchiveWriter.followLog(endpoints, archive, shouldExit, shouldStartAtEnd);
+      spec.commandLine().getOut().println("Archived through position " + end + " in " + archive);
     }
   }
 
@@ -82,20 +82,20 @@ public final class LogCommand {
     @Option(
         names = "--archive",
         required = true,
-        paramLabel = "DIRECTORY",
+        paramLabel = "LOCATION",
         description = "The output of 'turnstile log archive'.")
-    private Path archiveDirectory;
+    private StorageLocation archive;
 
     @Option(
         names = "--backup",
         required = true,
-        paramLabel = "DIRECTORY",
+        paramLabel = "LOCATION",
         description = "The oldest backup that you keep.")
-    private Path backupDirectory;
+    private StorageLocation backup;
 
     @Override
     public void run() {
-      LogArchive.PruneResult result = LogArchive.pruneArchive(archiveDirectory, backupDirectory);
+      LogArchive.PruneResult result = LogArchive.pruneArchive(archive, backup);
       spec.commandLine()
           .getOut()
           .println(

@@ -3,6 +3,7 @@ package io.turnstile.cli.backup;
 import io.turnstile.backup.LogArchive;
 import io.turnstile.backup.LogDump;
 import io.turnstile.backup.RowCounter;
+import io.turnstile.backup.StorageLocation;
 import io.turnstile.cli.ExitCode;
 import io.turnstile.cli.Options;
 import io.turnstile.cli.OutputFormat;
@@ -46,9 +47,9 @@ public final class LogDumpCommand implements Callable<Integer> {
   static final class Source {
     @Option(
         names = "--archive",
-        paramLabel = "DIRECTORY",
+        paramLabel = "LOCATION",
         description = "The output of 'turnstile log archive'.")
-    @Nullable Path archiveDirectory;
+    @Nullable StorageLocation archive;
 
     @Option(names = "--data-dir", paramLabel = "D", description = "A node's data directory.")
     @Nullable Path dataDirectory;
@@ -125,9 +126,11 @@ public final class LogDumpCommand implements Callable<Integer> {
     Options.checkRange("--to", toPosition, fromPosition, Long.MAX_VALUE);
     Options.checkRange("--min-rows", minRowCount, 0, Long.MAX_VALUE);
     LogArchive archive =
-        source.archiveDirectory != null
-            ? LogArchive.openExisting("--archive", source.archiveDirectory)
-            : LogArchive.openExisting("--data-dir", Objects.requireNonNull(source.dataDirectory));
+        source.archive != null
+            ? LogArchive.openExisting("--archive", source.archive)
+            : LogArchive.openExisting(
+                "--data-dir",
+                new StorageLocation.Directory(Objects.requireNonNull(source.dataDirectory)));
     PrintWriter output = spec.commandLine().getOut();
     if (format == OutputFormat.TABLE) {
       output.println(

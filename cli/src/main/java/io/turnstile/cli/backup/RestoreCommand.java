@@ -1,6 +1,7 @@
 package io.turnstile.cli.backup;
 
 import io.turnstile.backup.Restorer;
+import io.turnstile.backup.StorageLocation;
 import io.turnstile.cli.ExitCode;
 import io.turnstile.cli.Options;
 import io.turnstile.log.LogPosition;
@@ -43,9 +44,10 @@ public final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--backup",
       required = true,
-      paramLabel = "DIRECTORY",
-      description = "The output of 'turnstile backup'. It is not modified.")
-  private Path backupDirectory;
+      paramLabel = "LOCATION",
+      description =
+          "The output of 'turnstile backup': a directory or s3://BUCKET/PREFIX. It is not modified.")
+  private StorageLocation backup;
 
   @Option(
       names = "--data-dir",
@@ -56,9 +58,9 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Option(
       names = "--archive",
-      paramLabel = "DIRECTORY",
+      paramLabel = "LOCATION",
       description = "Also replay this output of 'turnstile log archive'. It is not modified.")
-  private @Nullable Path archiveDirectory;
+  private @Nullable StorageLocation archive;
 
   @Option(
       names = "--before-position",
@@ -82,7 +84,7 @@ public final class RestoreCommand implements Callable<Integer> {
       throw Options.createUsageError("Give either --before-position or --before-time");
     }
     if ((beforePosition != null || beforeTime != null)
-        && (archiveDirectory == null || !target.isNewCluster)) {
+        && (archive == null || !target.isNewCluster)) {
       throw Options.createUsageError(
           "--before-position and --before-time need --archive and --new-cluster; a replica would fetch the later commits");
     }
@@ -92,10 +94,10 @@ public final class RestoreCommand implements Callable<Integer> {
     var restorer =
         new Restorer(
             new Restorer.Request(
-                backupDirectory,
+                backup,
                 dataDirectory,
                 target.isReplica,
-                Optional.ofNullable(archiveDirectory),
+                Optional.ofNullable(archive),
                 beforePosition == null ? LogPosition.MAX : new LogPosition(beforePosition - 1),
                 Objects.requireNonNullElse(beforeTime, Instant.MAX)));
     Runtime.getRuntime().addShutdownHook(new Thread(restorer::cancelRestore));

@@ -178,6 +178,22 @@ public final class PartialSnapshot {
     return contents;
   }
 
+  /**
+   * Returns contents with which a download fetches only the files {@code names}. The others count
+   * as stored, so the snapshot can be neither relayed nor installed.
+   */
+  public Contents selectFiles(Set<String> names) {
+    Contents contents = findContents(false);
+    for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
+      if (!names.contains(manifest.files().get(fileIndex).name())) {
+        contents.syncedFiles.set(fileIndex);
+        contents.storedChunks.set(
+            chunks.getFirstChunkIndex(fileIndex), chunks.getFirstChunkIndex(fileIndex + 1));
+      }
+    }
+    return contents;
+  }
+
   /** Returns the files that could be reused: those with a digest that are not complete. */
   public List<CheckpointFile> listMissingFiles(Contents contents) {
     return listFiles(fileIndex -> !isComplete(fileIndex, contents)).stream()
