@@ -9,11 +9,13 @@ import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.http.NodeRoutes.RemoveRequest;
 import io.turnstile.workload.EpochClock;
 import io.turnstile.workload.SqlEndpoint;
+import io.turnstile.workload.load.ClientGroup;
 import io.turnstile.workload.load.LoadGenerator;
 import io.turnstile.workload.sale.SaleLayout;
 import io.turnstile.workload.sale.SaleLoader;
 import io.turnstile.workload.sale.SaleOptions;
 import io.turnstile.workload.sale.SaleWorkload;
+import io.turnstile.workload.sale.SeatMapReads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +23,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -39,6 +42,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class PrepareCommand implements Callable<Integer> {
   private static final int NODE_COUNT = 4;
+  private static final int READER_COUNT = 16;
   private static final long DATA_BYTES = 32 << 20;
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final Duration SALE_DURATION = Duration.ofSeconds(4);
@@ -92,7 +96,7 @@ public final class PrepareCommand implements Callable<Integer> {
       cluster.waitUntilServing(joiners, TIMEOUT);
       waitUntilReady(cluster, joiners.getFirst());
     }
-    runSale(LocalDeployment.getEndpoints(cluster, joiners));
+    runSaleWithSeatMaps(LocalDeployment.getEndpoints(cluster, joiners));
     // The removal of the first node makes the recorded one the sequencer.
     cluster
         .getClient()
@@ -120,6 +124,16 @@ public final class PrepareCommand implements Callable<Integer> {
   private static void runSale(List<SqlEndpoint> endpoints) throws InterruptedException {
     try (var _ = startSale(endpoints)) {
       Thread.sleep(SALE_DURATION);
+    }
+  }
+
+  /** The cache has a profile only of methods that the optimizing compiler has compiled here. */
+  private static void runSaleWithSeatMaps(List<SqlEndpoint> endpoints) throws InterruptedException {
+    ClientGroup readers =
+        new SeatMapReads(endpoints.getFirst())
+            .createReaders(/* ratePerSecond= */ 0, READER_COUNT, Optional.empty());
+    try (var _ = LoadGenerator.start(endpoints, List.of(readers), EpochClock.getSeconds())) {
+      runSale(endpoints);
     }
   }
 
