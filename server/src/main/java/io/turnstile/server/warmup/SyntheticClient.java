@@ -12,7 +12,13 @@ import java.util.UUID;
  */
 final class SyntheticClient {
   private static final int OWNER_ID = 1;
-  private static final int ITEM_COUNT = 50;
+
+  /**
+   * Each round reads all items, so 100 rounds exceed the 32,768 calls that C2 needs of a method.
+   */
+  private static final int ITEM_COUNT = 400;
+
+  private static final int RANGE_ITEM_COUNT = 200;
   private static final String SERIALIZATION_FAILURE = "40001";
 
   private static final String SCHEMA =
@@ -23,7 +29,10 @@ final class SyntheticClient {
         total bigint NOT NULL, created_at timestamptz NOT NULL, PRIMARY KEY (owner_id, entry_id));
       CREATE INDEX ON entries (token)\
       """;
-  private static final String INSERT_ITEM = "INSERT INTO items VALUES (?, ?, 'open', 1, 0)";
+  private static final String INSERT_ITEMS =
+      "INSERT INTO items SELECT ?, item_id, 'open', 1, 0 FROM generate_series(0, ?) AS item_id";
+  private static final String READ_RANGE =
+      "SELECT item_id, state, quantity FROM items WHERE owner_id = ? AND item_id BETWEEN ? AND ?";
   private static final String READ_ITEMS =
       "SELECT item_id, state FROM items WHERE owner_id = ? AND item_id >= ? ORDER BY item_id LIMIT 5";
   private static final String UPDATE_RANGE =
@@ -60,11 +69,7 @@ final class SyntheticClient {
     try (Statement statement = connection.createStatement()) {
       statement.execute(SCHEMA);
     }
-    connection.setAutoCommit(false);
-    for (int itemId = 0; itemId < ITEM_COUNT; itemId++) {
-      executeStatement(INSERT_ITEM, OWNER_ID, itemId);
-    }
-    connection.setAutoCommit(true);
+    executeStatement(INSERT_ITEMS, OWNER_ID, ITEM_COUNT - 1);
   }
 
   /**
@@ -84,11 +89,14 @@ final class SyntheticClient {
     }
   }
 
-  /** Runs a read, a write of one statement and, in every second round, an explicit transaction. */
+  /** Runs reads, a write of one statement and, in every second round, an explicit transaction. */
   private void runStatements(long roundIndex) throws SQLException {
     int itemId = (int) (roundIndex % ITEM_COUNT);
     String note = "round " + roundIndex;
     executeStatement(READ_ITEMS, OWNER_ID, itemId);
+    for (int firstId = 0; firstId < ITEM_COUNT; firstId += RANGE_ITEM_COUNT) {
+      executeStatement(READ_RANGE, OWNER_ID, firstId, firstId + RANGE_ITEM_COUNT - 1);
+    }
     executeStatement(
         UPDATE_RANGE,
         note,
