@@ -128,3 +128,39 @@ The machine was busy, and the generator was cold too. The latencies are of both 
 
 **A cold cache causes no stall here, so loading the source's hottest blocks is not built.** The first second is as slow with every file cached, and the shop's reads are too even for a short list of blocks.
 A disk with a high latency or a low limit on reads was not tried.
+
+## The first seconds of seat maps
+
+On separate 4-core machines, offered 3,333 strict seat maps a second, the median joiner served 1,550, 1,970, 2,840 and 3,450 in its first four seconds. The guess was interpreted code.
+**That guess was mostly wrong: the machine is short of processors, and statements get a quarter of them.** Cores, as the mean of twenty joiners' machines in one run:
+
+| Second of the reads | Before | 1 | 2 | 3 | 4 | 8 |
+|---|---|---|---|---|---|---|
+| Statements (and their threads in a run queue) | 0.12 | 0.93 (6.5) | 0.83 (4.6) | 0.95 (3.5) | 0.94 (2.3) | 0.93 (1.3) |
+| C2 | Under 0.1 | 0.61 | 0.49 | 0.41 | 0.39 | 0.11 |
+| Prefaulting the heap | 0.37 | 0.24 | 0.30 | 0.37 | 0.40 | 0.07 |
+| User time at nice 0 or below, which includes the readers' JVM | 1.64 | 1.28 | 0.91 | 0.69 | 0.55 | 0.52 |
+| Idle | 0.75 | 0.28 | 0.52 | 0.79 | 1.02 | 1.73 |
+
+In a local profile of the first two seconds, 6% of the statements' samples were in the interpreter, against 2% later. RocksDB's iterators took 18% instead of 6%, because row pages and blocks are
+empty. With the changes below, logins and planning were 2% each, and the process logged 99 deoptimizations in all.
+
+| Change | Reason |
+|---|---|
+| `turnstile prepare` also runs seat maps in a closed loop | Its sale had about a hundred reads, too few for a profile of the read path. |
+| Each round of the warm-up reads 400 rows in two ranges | 100 rounds take the methods for each row past C2's 32,768 calls, while C2 has idle priority. |
+| The prefaulter pauses for 100 ms instead of 5 once the node has clients | At nice 16 it still took 6 to 10% of the machine, beside waiting statements. **Its effect on latency is not measured.** A heap of 2.8 GiB then takes 77 s instead of 12, and collections can fault for that long. |
+
+Three joiners ran side by side on twelve busy cores, with TLS and an AOT cache. Each then got 2,500 seat maps and 440 writes a second from a warm generator. Their heaps were too small to be prefaulted.
+The first two waves read 500 rows a round, and the first lost C2's time. Two more waves are omitted: the machine was saturated, and no variant sustained the rate.
+
+| Four waves | Statements, CPU s in the first 3 s | C2 in those | CPU s before the load | p99 of the first second, ms | Of the second |
+|---|---|---|---|---|---|
+| Before | 3.51, 3.26, 3.48, 2.92 | 1.73, 2.07, 1.71 | 6.8, 5.1, 6.3, 6.0 | 126, 80, 50, 63 | 27, 13, 52, 10 |
+| Training with seat maps | 3.39, 2.94, 3.41, 2.93 | 1.70, 1.77, 1.59 | 6.8, 5.4, 6.5, 5.9 | 180, 146, 165, 64 | 25, 12, 17, 10 |
+| **Also the longer reads** | 3.14, 2.85, 3.28, 2.71 | 1.26, 1.40, 1.19 | 7.5, 6.4, 7.3, 6.4 | 130, 101, 199, 55 | 36, 9, 16, 10 |
+
+Statements and C2 together take 16 to 18% less in the first 3 s, of which the training alone gives 2 to 7%. The price is 0.4 to 1.3 CPU seconds in the join, about half of them C2's.
+**The p99 did not improve here**, and the first second's was higher in three waves. Every variant sustained the rate at once, so this set-up does not reproduce the miss, and cannot show that it is gone.
+
+Not tried: filling row pages from the tail's keys, a cache miss without two exceptions (2% of the first seconds), and finding why the readers' JVM is busy again after its own warm-up.

@@ -152,7 +152,9 @@ public final class Node {
     node.core.start();
     ThreadPriorities.startPolling(node.environment, node::getDuty);
     HeapPrefaulter.start(
-        node.environment, () -> node.core.getOrigin().getNotServingReason().isEmpty());
+        node.environment,
+        () -> node.core.getOrigin().getNotServingReason().isEmpty(),
+        node.clientActivity::hasHadClients);
     nodeSecrets.ifPresent(node::startSecrets);
     node.startListeners(nodeSecrets);
     new CodeWarmer(
