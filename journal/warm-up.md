@@ -163,4 +163,6 @@ The first two waves read 500 rows a round, and the first lost C2's time. Two mor
 Statements and C2 together take 16 to 18% less in the first 3 s, of which the training alone gives 2 to 7%. The price is 0.4 to 1.3 CPU seconds in the join, about half of them C2's.
 **The p99 did not improve here**, and the first second's was higher in three waves. Every variant sustained the rate at once, so this set-up does not reproduce the miss, and cannot show that it is gone.
 
+A fifth wave with `--memory 8GiB` gave 3.75 and 2.13 s for statements and C2 before, and 3.42 and 1.16 after. It says nothing about the prefaulter, which had finished before the load.
+
 Not tried: filling row pages from the tail's keys, a cache miss without two exceptions (2% of the first seconds), and finding why the readers' JVM is busy again after its own warm-up.
