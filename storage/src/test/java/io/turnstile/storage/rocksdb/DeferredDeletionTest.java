@@ -83,6 +83,53 @@ final class DeferredDeletionTest {
     assertThat(readDrainedIndex()).isEqualTo(1);
   }
 
+  @Test
+  void cachedPageDoesNotOutliveTheDeletionOfItsRows() {
+    var random = new Random(1);
+    write(List.of(createPut(TABLE_ID, 1, 9, random), createPut(TABLE_ID, 2, 9, random)));
+    engine.flush();
+    Version older = openVersion();
+    // A repeated scan adds its rows to the page cache.
+    for (int scanCount = 0; scanCount < 3; scanCount++) {
+      checkRange(older, getKeys(TABLE_ID));
+    }
+
+    write(List.of(createRangeDeletion(getKeys(TABLE_ID)), createPut(TABLE_ID, 3, 9, random)));
+
+    checkRange(openVersion(), getKeys(TABLE_ID));
+    checkRange(older, getKeys(TABLE_ID));
+  }
+
+  @Test
+  void knownGapDoesNotHideAPutBesideADeletion() {
+    var random = new Random(1);
+    write(List.of(createPut(TABLE_ID, 1, 9, random)));
+    engine.flush();
+    // Repeated misses record and use the gap after the last key.
+    try (ShardEngine.Snapshot snapshot = engine.createSnapshot()) {
+      for (int keyIndex = 5; keyIndex < 9; keyIndex++) {
+        assertThat(snapshot.get(createKey(TABLE_ID, keyIndex))).isNull();
+      }
+    }
+    write(List.of(createPut(TABLE_ID, 2, 9, random)));
+    Mutation put = createPut(TABLE_ID, 9, 9, random);
+
+    write(List.of(createRangeDeletion(getKeys(TABLE_ID + 1)), put));
+    engine.flush();
+
+    assertThat(openVersion().snapshot.get(put.key())).isEqualTo(put.value());
+  }
+
+  @Test
+  void uncachedScanWaitsForTheDrain() {
+    write(List.of(createPut(TABLE_ID, 1, 9, new Random(1))));
+    write(List.of(createRangeDeletion(getKeys(TABLE_ID))));
+
+    try (KeyValueIterator entries = openVersion().snapshot.scanWithoutCaching(getKeys(TABLE_ID))) {
+      assertThat(entries.advance()).isFalse();
+    }
+  }
+
   @ParameterizedTest(name = "seed={0}")
   @ValueSource(longs = {1, 2, 3})
   void snapshotsAndRocksDbSeeWholeWrites(long seed) throws RocksDBException {
