@@ -312,3 +312,21 @@ RESET ROLE
 REVOKE CREATE ON SCHEMA public FROM support
 SET ROLE support
 CREATE TABLE public.second_copy AS SELECT 1
+-- Stored expressions cannot name the objects of public without USAGE on it
+RESET ROLE
+CREATE SCHEMA desk AUTHORIZATION support
+CREATE SEQUENCE public.receipt_number
+CREATE TYPE public.urgency AS ENUM ('low')
+GRANT ALL ON public.receipt_number TO support
+REVOKE USAGE ON SCHEMA public FROM PUBLIC, support
+SET ROLE support
+SET search_path = desk, public
+CREATE TABLE receipt (id int PRIMARY KEY DEFAULT nextval('receipt_number'))
+CREATE TABLE request (id serial PRIMARY KEY, level text)
+INSERT INTO request (level) VALUES ('low') RETURNING *
+ALTER TABLE request ADD CHECK (level::urgency IS NOT NULL)
+ALTER TABLE request ALTER id TYPE bigint USING nextval('receipt_number')
+CREATE VIEW relation_names AS SELECT relname FROM pg_class
+RESET ROLE
+GRANT USAGE ON SCHEMA public TO PUBLIC
+SELECT is_called FROM receipt_number

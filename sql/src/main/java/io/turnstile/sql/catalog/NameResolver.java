@@ -137,7 +137,10 @@ public final class NameResolver {
     QualifiedName name = use.name();
     boolean isType = use.kind() == NameUse.Kind.TYPE;
     Optional<CatalogEntry> entry = isType ? findType(name) : findRelation(name);
-    if (entry.isEmpty() && name.schemaName() == null && !path.containsPublic()) {
+    // Stored text finds an unqualified name in public, and checks no privilege on that schema.
+    if (entry.isEmpty()
+        && name.schemaName() == null
+        && !(path.containsPublic() && canUseSchema.test(ObjectName.PUBLIC_SCHEMA))) {
       throw isType
           ? createUndefined(name, SqlState.UNDEFINED_OBJECT, "type")
           : createUndefined(name, SqlState.UNDEFINED_TABLE, "relation");

@@ -81,6 +81,13 @@ final class ColumnTypeChange {
               + change.columnName()
               + "\", which a generated column uses");
     }
+    if (change.usingExpression() != null && oldTable.columns().get(columnIndex).isGenerated()) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_DEFINITION,
+          "cannot specify USING when altering type of generated column \""
+              + change.columnName()
+              + "\"");
+    }
     if (change.type().isSerial()) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT, "a serial type exists only in a column definition");
