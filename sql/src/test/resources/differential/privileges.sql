@@ -326,6 +326,7 @@ CREATE TABLE request (id serial PRIMARY KEY, level text)
 INSERT INTO request (level) VALUES ('low') RETURNING *
 ALTER TABLE request ADD CHECK (level::urgency IS NOT NULL)
 ALTER TABLE request ALTER id TYPE bigint USING nextval('receipt_number')
+ALTER TABLE request ALTER id TYPE bigint USING nextval('public.receipt_number'::text)
 CREATE VIEW relation_names AS SELECT relname FROM pg_class
 RESET ROLE
 GRANT USAGE ON SCHEMA public TO PUBLIC

@@ -194,3 +194,12 @@ ALTER SCHEMA public RENAME TO former
 SELECT * FROM former.seat
 CREATE TABLE seat (a int)
 ROLLBACK
+-- A sequence name of type text is resolved at each call
+CREATE SCHEMA late
+CREATE SEQUENCE late.late_number START 100
+CREATE SEQUENCE public.late_number START 900
+SET search_path = late, public
+CREATE TABLE late_row (late_id bigint DEFAULT nextval('late_number'::text), early_id bigint DEFAULT nextval('late_number'))
+INSERT INTO late_row DEFAULT VALUES RETURNING *
+SET search_path = public
+INSERT INTO late.late_row DEFAULT VALUES RETURNING *

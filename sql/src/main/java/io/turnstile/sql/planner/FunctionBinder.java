@@ -205,8 +205,9 @@ final class FunctionBinder {
           default -> List.of(SqlType.TEXT);
         };
     requireSignature(name, arguments, types);
+    // Only a literal is resolved at its definition. A name of type text follows the session's path.
     SequenceAccess.Source source =
-        binder.isStored() && !arguments.isEmpty() && arguments.getFirst() instanceof Leaves.Constant
+        binder.isStored() && !arguments.isEmpty() && arguments.getFirst().type() == SqlType.UNKNOWN
             ? SequenceAccess.Source.STORED_TEXT
             : SequenceAccess.Source.STATEMENT;
     if (isRelationArgumentFirst(name)
