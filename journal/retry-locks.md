@@ -81,7 +81,7 @@ revoked would have created it again before its waiter ran, without end. And a lo
 | Two holders of one `FOR UPDATE` lock committed | Under a table lock it sent no request, also before this design | An explicit lock always sends one |
 | Lost attempts had no bound | On 1 GiB, 2,416 losers of 800 reads and 500 writes raised the live heap from 78 to 291 MiB. Their first 500 retries added 98 MiB and took 43 ms each | The node drops its oldest lists, and the sequencer omits large declarations beyond a capacity: 102 MiB for 2,400 losers |
 
-The first fix has a price. With 16 clients on 24 rows, node faults, and such a statement in two of five transactions, the most attempts rose from 5 to 8, and 0.35% instead of 0.04% needed more than three.
+The first fix has a price. With 16 clients on 24 rows, node faults, and such a statement in two of five transactions, the most attempts rose from 4 or 5 to between 8 and 14, and 0.35 to 0.5% instead of 0.05% needed more than three.
 Granting the declaration regardless of conflicts would let overlapping retries starve a waiting commit, so it was not built. A declaration and a commit are still compared with every granted declaration.
 
 ## Why one client is slower than PostgreSQL
