@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 
 /**
  * Estimates from the metadata of one family's files which of them hold many dead rows. It rates the
@@ -17,6 +18,7 @@ import java.util.TreeMap;
 final class DeadRowEstimate {
   /** One table file. Both keys are inclusive, and {@code entryCount} includes the deletions. */
   record TableFile(
+      String path,
       byte[] firstKey,
       byte[] lastKey,
       long sizeBytes,
@@ -41,12 +43,32 @@ final class DeadRowEstimate {
   /** One compaction is short, so that the other shards get their turn. */
   private static final int MAX_FILE_COUNT = 32;
 
+  /**
+   * The puts of {@code file} replace {@code fraction} of a bottom file, unless they are inserts.
+   */
+  private record NewerPuts(TableFile file, double fraction) {}
+
   private static final class BottomFile {
     final TableFile file;
+    final List<NewerPuts> unconfirmedPuts = new ArrayList<>();
     double deadFraction;
 
     BottomFile(TableFile file) {
       this.file = file;
+    }
+
+    /** Calls {@code hasOverwrites} only if its results decide whether this file is compacted. */
+    void addOverwrites(BiPredicate<TableFile, TableFile> hasOverwrites) {
+      double maxFraction =
+          deadFraction + unconfirmedPuts.stream().mapToDouble(NewerPuts::fraction).sum();
+      boolean needsConfirmation = deadFraction < MIN_DEAD_FRACTION;
+      if (maxFraction >= MIN_DEAD_FRACTION) {
+        for (NewerPuts puts : unconfirmedPuts) {
+          if (!needsConfirmation || hasOverwrites.test(puts.file(), file)) {
+            deadFraction += puts.fraction();
+          }
+        }
+      }
     }
   }
 
@@ -57,9 +79,14 @@ final class DeadRowEstimate {
    * @param snapshotSequence that of the oldest open snapshot
    * @param isIdle whether writes have ended, so that no regular compaction will follow
    * @param minDeadBytes fewer dead bytes in all files together are left alone
+   * @param hasOverwrites whether the first file has keys of the second, which is older
    */
   static Optional<DeadRange> findRange(
-      List<TableFile> filesOldestFirst, long snapshotSequence, boolean isIdle, long minDeadBytes) {
+      List<TableFile> filesOldestFirst,
+      long snapshotSequence,
+      boolean isIdle,
+      long minDeadBytes,
+      BiPredicate<TableFile, TableFile> hasOverwrites) {
     NavigableMap<byte[], BottomFile> bottomFiles = new TreeMap<>(Arrays::compareUnsigned);
     for (TableFile file : filesOldestFirst) {
       List<BottomFile> overlapped = findOverlapped(bottomFiles, file);
@@ -77,6 +104,7 @@ final class DeadRowEstimate {
     long totalBytes = 0;
     double deadBytes = 0;
     for (BottomFile bottom : bottomFiles.values()) {
+      bottom.addOverwrites(hasOverwrites);
       if (bottom.deadFraction >= MIN_DEAD_FRACTION
           && bottom.file.maxSequence() <= snapshotSequence) {
         totalBytes += bottom.file.sizeBytes();
@@ -108,15 +136,20 @@ final class DeadRowEstimate {
 
   /**
    * A put may be an insert, and regular compaction limits the bytes that it replaces. So puts count
-   * only if they are much smaller than the older entries, or if the family is idle.
+   * only if they are much smaller than the older entries, or if the family is idle and they are
+   * confirmed as overwrites.
    */
   private static void addDeadRows(TableFile newer, List<BottomFile> overlapped, boolean isIdle) {
     double entryCount =
         Math.max(1, overlapped.stream().mapToLong(bottom -> bottom.file.entryCount()).sum());
     for (BottomFile bottom : overlapped) {
-      boolean countsPuts =
-          isIdle || 4 * newer.getMeanEntryBytes() < bottom.file.getMeanEntryBytes();
-      bottom.deadFraction += (countsPuts ? newer.entryCount() : newer.deletionCount()) / entryCount;
+      bottom.deadFraction += newer.deletionCount() / entryCount;
+      double putFraction = (newer.entryCount() - newer.deletionCount()) / entryCount;
+      if (4 * newer.getMeanEntryBytes() < bottom.file.getMeanEntryBytes()) {
+        bottom.deadFraction += putFraction;
+      } else if (isIdle) {
+        bottom.unconfirmedPuts.add(new NewerPuts(newer, putFraction));
+      }
     }
   }
 

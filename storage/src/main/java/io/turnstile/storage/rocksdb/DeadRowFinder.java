@@ -39,6 +39,7 @@ final class DeadRowFinder {
   private final ShardDatabase database;
   private final Family family;
   private final Map<String, EntryCounts> countsByFileName = new HashMap<>();
+  private final OverwriteSampler sampler = new OverwriteSampler();
   private int remainingCallCount = CALL_COUNT_PER_SEARCH;
   private long lastMaxSequence = -1;
   private long idleCallCount;
@@ -49,7 +50,7 @@ final class DeadRowFinder {
     this.family = family;
   }
 
-  /** Called about once a second. The call after one that has found a range searches again. */
+  /** Called about once a second. The call after a successful or an incomplete search repeats it. */
   Optional<DeadRowEstimate.DeadRange> findRangeIfDue() throws RocksDBException {
     idleCallCount++;
     if (--remainingCallCount > 0) {
@@ -68,13 +69,15 @@ final class DeadRowFinder {
     if (!tryLoadCounts(files)) {
       return Optional.empty();
     }
+    sampler.startSearch(files.stream().map(DeadRowFinder::getPath).collect(Collectors.toSet()));
     Optional<DeadRowEstimate.DeadRange> range =
         DeadRowEstimate.findRange(
             files.stream().map(this::describeFile).toList(),
             database.getOldestSnapshotSequence(),
             isIdle,
-            isIdle ? MIN_IDLE_DEAD_BYTES : MIN_DEAD_BYTES);
-    if (range.isPresent()) {
+            isIdle ? MIN_IDLE_DEAD_BYTES : MIN_DEAD_BYTES,
+            sampler::hasOverwrites);
+    if (range.isPresent() || sampler.isSearchExhausted()) {
       remainingCallCount = 0;
     }
     return range;
@@ -128,6 +131,7 @@ final class DeadRowFinder {
   private DeadRowEstimate.TableFile describeFile(SstFileMetaData file) {
     EntryCounts counts = Objects.requireNonNull(countsByFileName.get(getName(file.fileName())));
     return new DeadRowEstimate.TableFile(
+        getPath(file),
         file.smallestKey(),
         file.largestKey(),
         file.size(),
@@ -135,6 +139,10 @@ final class DeadRowFinder {
         counts.deletionCount(),
         file.smallestSeqno(),
         file.largestSeqno());
+  }
+
+  private static String getPath(SstFileMetaData file) {
+    return Path.of(file.path(), file.fileName()).toString();
   }
 
   private static String getName(String path) {

@@ -112,12 +112,7 @@ final class SpaceReclamationTest {
         index -> new Mutation(Mutation.Kind.DELETE, createKey(TABLE_ID, 10 * index), new byte[0]));
     engine.write(List.of(createPut(TABLE_ID, ROW_COUNT, ROW_BYTES, random)), STATE);
     engine.flush();
-    List<String> names = engine.listTableFiles();
-    for (int i = 0; i < 100; i++) {
-      engine.runMaintenance();
-      assertThat(factory.getPendingCompactionBytes()).isZero();
-    }
-    assertThat(engine.listTableFiles()).isEqualTo(names);
+    assertFilesAreKept();
 
     engine.write(List.of(createRangeDeletion(KeyLayout.createCompactionRequest(TABLE_ID))), STATE);
     engine.flush();
@@ -125,6 +120,35 @@ final class SpaceReclamationTest {
     openEngine();
     waitUntilSizeIsBelow(0.92 * TABLE_BYTES, () -> {});
     assertThat(engine.getDiskBytes()).isGreaterThan(TABLE_BYTES * 9 / 10);
+  }
+
+  /** Concurrent loads write such files. */
+  @Test
+  void keepsOverlappingFilesWithoutCommonKeys() throws RocksDBException {
+    writeRows(
+        ROW_COUNT / 2, index -> createPut(TABLE_ID, ROW_COUNT + 2 * index, ROW_BYTES, random));
+    compactWideRows();
+    writeRows(
+        ROW_COUNT / 2, index -> createPut(TABLE_ID, ROW_COUNT + 2 * index + 1, ROW_BYTES, random));
+    assertFilesAreKept();
+  }
+
+  @Test
+  void freesReplacedRowsBetweenInsertedOnes() throws RocksDBException {
+    writeRows(
+        ROW_COUNT / 2, index -> createPut(TABLE_ID, ROW_COUNT + 2 * index, ROW_BYTES, random));
+    compactWideRows();
+    writeRows(ROW_COUNT, index -> createPut(TABLE_ID, ROW_COUNT + index, ROW_BYTES, random));
+    waitUntilSizeIsBelow(2.1 * TABLE_BYTES, () -> {});
+  }
+
+  private void assertFilesAreKept() {
+    List<String> names = engine.listTableFiles();
+    for (int i = 0; i < 100; i++) {
+      engine.runMaintenance();
+      assertThat(factory.getPendingCompactionBytes()).isZero();
+    }
+    assertThat(engine.listTableFiles()).isEqualTo(names);
   }
 
   private void openEngine() {
