@@ -171,6 +171,9 @@ final class RocksDbSettings implements AutoCloseable {
             "kZSTD",
             "compression_opts",
             family == Family.WIDE ? WIDE_COMPRESSION_OPTIONS : "{level=1}"));
+    // This also affects leveled compaction: a compaction into the last level is picked twice, and
+    // is lost if the second pick finds nothing. See journal/compaction.md.
+    properties.put("compaction_options_universal", "{reduce_file_locking=false}");
     properties.put("num_levels", family == Family.WIDE ? WIDE_LEVEL_COUNT : "7");
     if (family == Family.WIDE) {
       properties.put("bottommost_compression", "kZSTD");

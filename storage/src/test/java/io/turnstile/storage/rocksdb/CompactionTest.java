@@ -26,8 +26,10 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.CompactionStyle;
+import org.rocksdb.Env;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -70,6 +72,42 @@ final class CompactionTest {
                 .mapToLong(name -> shard.resolve(name).toFile().length())
                 .sum())
         .isGreaterThan(24_000_000 - 2 * (StorageSizes.MIN_TABLE_BYTES + 400_000));
+  }
+
+  /** The shards' compactions into the last level queue for a thread. */
+  @Test
+  void finishesDueCompactionsWithoutAFurtherFlush() throws RocksDBException {
+    List<RocksDbEngine> engines =
+        IntStream.range(0, 4)
+            .mapToObj(
+                index ->
+                    factory.openDatabase(
+                        directory.resolve("shard-" + index), /* shouldCreate= */ true))
+            .toList();
+    // The next factory restores the number.
+    Env.getDefault().setBackgroundThreads(1, Priority.BOTTOM);
+    var random = new Random(1);
+    for (int flushIndex = 0; flushIndex < 10; flushIndex++) {
+      // As in a concurrent load, some files overlap an earlier one.
+      int firstKey = flushIndex < 8 ? 1200 * flushIndex : 4800 * (flushIndex - 8) + 1;
+      for (RocksDbEngine engine : engines) {
+        engine.write(
+            IntStream.range(0, 600)
+                .mapToObj(i -> ColumnFamilyTest.createPut(20, firstKey + 2 * i, 2000, random))
+                .toList(),
+            STATE);
+        engine.flush();
+      }
+    }
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+    for (RocksDbEngine engine : engines) {
+      ShardDatabase database = engine.getDatabase();
+      assertThat(database.getLiveBytes(Family.WIDE)).isGreaterThan(10 * 600 * 2000);
+      while (hasDueCompaction(engine) && System.nanoTime() < deadlineNanos) {
+        LockSupport.parkNanos(1_000_000);
+      }
+      assertThat(hasDueCompaction(engine)).isFalse();
+    }
   }
 
   @Test
@@ -270,6 +308,13 @@ final class CompactionTest {
     assertThat(translateIoError(Status.SubCode.None, "Too many open files"))
         .isNotInstanceOf(ShardException.class)
         .hasMessageContaining("until the node restarts");
+  }
+
+  private static boolean hasDueCompaction(RocksDbEngine engine) throws RocksDBException {
+    return engine
+            .getDatabase()
+            .getLongProperty(Family.WIDE, "rocksdb.estimate-pending-compaction-bytes")
+        > 0;
   }
 
   private RuntimeException translateIoError(Status.SubCode subCode, String message) {
