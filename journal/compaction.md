@@ -108,6 +108,25 @@ Every file in level 0 holds the shard's state key, so none can be moved down wit
 One fault test failed afterwards. It damages a table right after a restart and expects a joiner to find that, but a compaction
 that the restart's flush had made due found it first. Its setup now waits until the table files stop changing.
 
+## Static rows that were compacted during the joins
+
+[Twenty joins on one machine](time-account-one-machine.md) cost each serving node 7.4 to 9.7 CPU seconds of compaction into the last level. I ran `bench join --nodes 2 --joiners 1 --data-size 1400MiB --rate 14000 --clients-per-node 200 --insecure --warmup 30s --after 30s --skip-probe`
+with RocksDB's log at `INFO`, and summed its events by family and reason. One run each, on a busy machine; each load leaves different files. The cells have the wide family's input, which the sale never changes.
+
+| Variant | Each serving node, from 55 s after the load | The joiner | Shards of the source that kept a backlog |
+|---|---|---|---|
+| Before | 105 and 103 MB, 2.1 CPU seconds | 0 in its 45 s | Not counted |
+| [Sampled keys](space-reclamation.md#inserts-that-counted-as-overwrites) | 0 | 36 MB | 5 of 16 |
+| **And `reduce_file_locking=false`** | 0 | 0 | 0 |
+
+**RocksDB 11.8.1 drops compactions.** The second row's joiner compacted files that its source had left alone for 45 s, at scores of 13 to 35. The source's log ended with "Pre-picked compaction repicked files ... no compaction was found necessary", and had 50 such lines.
+`reduce_file_locking` is an option of universal compaction and on by default, but it also makes a leveled compaction into the last level pick its files a second time. If that finds nothing, the family is not queued again until its next flush, which a static table never has.
+0.3.1 has the same library and option, but one family, which every flush queued again. The first fix alone would have moved that work from the serving nodes to every joiner.
+
+**Wrong guesses.** The load's backlog was paid within 15 s, unless it was dropped. LZ4, the tiers and moves between families took no part. The joiners' wait works: their 3 CPU seconds match the sale's own compaction of narrow rows, 0.05 cores.
+
+**Not changed.** The load itself rewrites 400 to 1,050 MB for 730 MB of files, because the flushes of eight concurrent `COPY` transactions overlap. Whether these two causes explain the 0.20 cores seen on separate machines was not checked.
+
 ## Checkpoints
 
 A checkpoint during the sale took 65 to 165 ms and 110 to 140 ms of CPU a shard, mostly to drain and flush its buffers: about 2 CPU-seconds

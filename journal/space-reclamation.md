@@ -33,6 +33,15 @@ One shard with 192 MiB of wide rows, 90% of them deleted, then `VACUUM FULL`: 22
 - `kForceOptimized` skips files that are newer than the request. A compaction that had begun beside the reader produced such files, with 26 MB of dead rows. The reclaimer uses `kForce`, which rewrites the live rows of its range twice.
 - `getPropertiesOfTablesInRange` returns a `long[]` as a `Map` in the Java binding.
 
+## Inserts that counted as overwrites
+
+With [column families](column-families.md), a static table's family is idle while the shard is busy. The last files of a concurrent load overlap, so the rule for idle families took their rows for overwrites:
+each replica [rewrote 105 MB](compaction.md#static-rows-that-were-compacted-during-the-joins) of 730, freed 0.2%, and lost the reuse of those files.
+
+Such puts now count only if one of 32 keys of the newer file, evenly spaced over the overlap, is also in the older file. Only pairs that would cause a compaction are sampled, each once, and at most eight in a search.
+A higher threshold would have been simpler, but would leave the dead rows of a small table in a large family. An exact count would read both files whole.
+
 ## What remains
 
 The estimate counts entries. If 1% of a table's rows hold most of its bytes and only those are deleted, it takes `VACUUM FULL`. So do versions that were kept for the younger of two long readers, in a file with nothing older.
+The sample can miss overwrites in a file that also has inserts, if the keys are unevenly distributed.
