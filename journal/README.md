@@ -75,6 +75,7 @@ the time of its decision; [docs/](../docs/) describes the present.
 - [The cost of compilation](compiler-cost.md)
 - [Thread priorities across processes](thread-priorities.md)
 - [Twenty joiners on one disk](shared-disk.md)
+- [Where the time goes on separate machines](time-account.md)
 - [Where the time goes on one machine](time-account-one-machine.md)
 - [Reusing files in the transfer](file-reuse.md)
 - [Reuse without the original source](range-digests.md)

@@ -102,3 +102,20 @@ The runs found two hard cases:
 
 - **A late joiner replays more.** Groups share snapshots, so the last joiner installed shards that were 40 s old, and then caught up for 30 to 41 s at less than twice the log's rate. Flushes, compaction and the warm-up took over half of its node's CPU meanwhile.
 - **[A join hid a starved leader](leader-placement.md#a-join-hid-a-starved-leader),** which is the p99 of the second row.
+
+## The copy's constants
+
+The typical joiner copied about 320 MB/s in every run, so I suspected a window. These are single unchecked runs of `49440d72` with properties for the constants, on another set of machines.
+Each run adds 60 MB to the snapshot.
+
+| Variant | First read: half, 90%, last | The median joiner's MB/s | Copies uploaded |
+|---|---|---|---|
+| As shipped: a window of 96 chunks, four shards at a time | 20.9, 21.3, 25.5 s | 323 | 1.04 |
+| A window of 256 | 20.6, 21.8, 27.2 s | 331 | 1.32 |
+| A window of 48 | 23.0, 23.3, 36.2 s | 306 | 1.00 |
+| Eight shards at a time | 21.3, 22.1, 29.2 s | 326 | 1.12 |
+| The socket and writing threads rank below the event loop and apply | 21.5, 25.9, 35.2 s | 320 | 1.03 |
+| No warm-up and no prefaulting | 22.1, 23.2, 26.7 s | 317 | 1.02 |
+
+The guess was wrong: nothing gains 5%, and work at a low priority costs the copy nothing measurable. Plain TCP sustained 470 MB/s on 2.0 busy cores, of which the tunnels took 1.7.
+In mid-copy a joiner receives 346 MB/s on 3.0 busy and 0.5 stolen cores: the tunnels take 1.5, TLS and sockets 0.44, checksums and writes 0.18, the log 0.25, the compilers 0.23, and the copy's event loop 0.11.
