@@ -13,34 +13,24 @@ import org.slf4j.LoggerFactory;
  * chooses the heap's address, and passes it as {@code -Dturnstile.heapAddress}. See
  * journal/process-start.md.
  */
-record HeapPrefaulter(
-    EventLoop loop, BooleanSupplier isServing, BooleanSupplier hasHadClients, long endAddress) {
+record HeapPrefaulter(EventLoop loop, BooleanSupplier isServing, long endAddress) {
   static final String THREAD_NAME = "prefault";
 
   private static final Logger logger = LoggerFactory.getLogger(HeapPrefaulter.class);
   private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
   private static final Duration STEP_PAUSE = Duration.ofMillis(5);
-
-  /**
-   * A step can take 7 ms in a virtual machine, and a low priority does not keep it from delaying
-   * statements. This pause limits it to 7% of a processor. See journal/warm-up.md.
-   */
-  private static final Duration STEP_PAUSE_WITH_CLIENTS = Duration.ofMillis(100);
-
   private static final long STEP_BYTES = 4 << 20;
 
-  static void start(
-      Environment environment, BooleanSupplier isServing, BooleanSupplier hasHadClients) {
+  static void start(Environment environment, BooleanSupplier isServing) {
     Long startAddress = Long.getLong("turnstile.heapAddress");
     if (startAddress != null) {
       long endAddress = startAddress + Runtime.getRuntime().maxMemory();
-      new HeapPrefaulter(
-              environment.createEventLoop(THREAD_NAME), isServing, hasHadClients, endAddress)
+      new HeapPrefaulter(environment.createEventLoop(THREAD_NAME), isServing, endAddress)
           .scheduleStep(CHECK_PERIOD, startAddress);
     }
   }
 
-  void scheduleStep(Duration delay, long address) {
+  private void scheduleStep(Duration delay, long address) {
     var _ = loop.schedule(delay, () -> prefaultPages(address));
   }
 
@@ -51,9 +41,7 @@ record HeapPrefaulter(
     } else if (!isServing.getAsBoolean()) {
       scheduleStep(CHECK_PERIOD, address);
     } else if (SystemCalls.tryPopulatePages(address, lengthBytes)) {
-      scheduleStep(
-          hasHadClients.getAsBoolean() ? STEP_PAUSE_WITH_CLIENTS : STEP_PAUSE,
-          address + lengthBytes);
+      scheduleStep(STEP_PAUSE, address + lengthBytes);
     } else {
       logger.info("Not prefaulting the heap: madvise refused address={}", address);
     }

@@ -152,9 +152,7 @@ public final class Node {
     node.core.start();
     ThreadPriorities.startPolling(node.environment, node::getDuty);
     HeapPrefaulter.start(
-        node.environment,
-        () -> node.core.getOrigin().getNotServingReason().isEmpty(),
-        node.clientActivity::hasHadClients);
+        node.environment, () -> node.core.getOrigin().getNotServingReason().isEmpty());
     nodeSecrets.ifPresent(node::startSecrets);
     node.startListeners(nodeSecrets);
     new CodeWarmer(
