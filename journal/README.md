@@ -318,6 +318,8 @@ Fixed in 0.3.1, unless the [known issues](../README.md#known-issues) list them.
 
 ### Joins, storage and repair
 
+- [No leader after successive disk losses](bug-no-leader-after-disk-losses.md)
+- [A leader with hung workers keeps leading](bug-hung-leader-keeps-leading.md)
 - [Replicas kept a slow source of their tail](bug-replica-stays-on-slow-tail-source.md)
 - [Joiners that had been paused avoided each other, and got no chunks](bug-paused-joiners-avoid-each-other.md)
 - [A node that caught up filled its disk with log](bug-backlog-fills-disk.md)
