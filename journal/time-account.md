@@ -119,3 +119,31 @@ Each run adds 60 MB to the snapshot.
 
 The guess was wrong: nothing gains 5%, and work at a low priority costs the copy nothing measurable. Plain TCP sustained 470 MB/s on 2.0 busy cores, of which the tunnels took 1.7.
 In mid-copy a joiner receives 346 MB/s on 3.0 busy and 0.5 stolen cores: the tunnels take 1.5, TLS and sockets 0.44, checksums and writes 0.18, the log 0.25, the compilers 0.23, and the copy's event loop 0.11.
+
+## Third account: `852b7d5e`, two runs
+
+These alternated with 0.3.1 on the second set of machines; [the manual](../docs/benchmarks.md#twenty-joins-during-the-sale) has all seven runs.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Time to serve; limit | **27.8; 13.7 s** (6,728 MB at 495 MB/s) | **23.4; 14.6 s** (6,906 MB at 478 MB/s) |
+| Process start ends: half, 90%, last | 1.2, 1.6, 1.8 s | 1.2, 1.5, 1.9 s |
+| Copy ends | 22.2, 23.4, 27.0 s | 21.3, 22.1, 23.1 s |
+| Catch-up ends | 22.5, 23.6, 27.7 s | 21.5, 22.3, 23.2 s |
+| First read | 22.7, 23.6, 27.8 s | 21.6, 22.4, 23.4 s |
+| Long tail | 4.2 s | 1.0 s |
+| The first 18: sending and receiving (tunnels; TCP and TLS) | 33%; 10% | 33%; 11% |
+| Checksums, writes and syncs | 4% | 4% |
+| Computing, the benchmark included | 26% | 26% |
+| Waiting for the host; for the disk; for peers | 11%; 1%; 15% | 9%; 1%; 16% |
+| Why the last was last | Its host withheld 1.05 cores, against 0.42 | Its host withheld 0.75 cores, against 0.37 |
+| A write during the joins: p50, p99 | 7.0, 848 ms | 11.5, 346 ms |
+| The same beside plain TCP | 7.5, 4,719 ms | 7.0, 1,016 ms |
+
+## What stands in the way
+
+The last joiner takes 1.6 to 2.1 times the limit, and the typical one 1.5 to 1.7 times. Against 0.3.1 the typical joiner gained 15%, and **that is about the 15% by which the snapshot shrank**: the rate in MB/s has hardly moved.
+
+- **Processors.** The limit leaves a joiner two of its four cores, and needs 4.2 CPU seconds for a GB. A join needs 10, of which 4.5 are the tunnels'. Even without compilers, the log and the benchmark, TLS and the writes would leave it near 1.25 times the limit.
+- **Slow hosts.** They make the whole tail, and a replica's work cannot move. An operator who needs twenty by a deadline can start 22.
+- **Capacity.** A new replica's first seconds are [short of processors](warm-up.md) too, and 6 to 14 of twenty carried their share within the window.

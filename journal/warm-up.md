@@ -149,7 +149,7 @@ empty. With the changes below, logins and planning were 2% each, and the process
 |---|---|
 | `turnstile prepare` also runs seat maps in a closed loop | Its sale had about a hundred reads, too few for a profile of the read path. |
 | Each round of the warm-up reads 400 rows in two ranges | 100 rounds take the methods for each row past C2's 32,768 calls, while C2 has idle priority. |
-| The prefaulter pauses for 100 ms instead of 5 once the node has clients | At nice 16 it still took 6 to 10% of the machine, beside waiting statements. **Its effect on latency is not measured.** A heap of 2.8 GiB then takes 77 s instead of 12, and collections can fault for that long. **Removed** (it is `9bfc2dfa`): in two runs on separate machines the existing nodes were still faulting in their heaps during the joins, two of them fell seconds behind the sale, and capacity was not reached either. Their hosts were also busy, so the harm is as unproven as the gain. |
+| The prefaulter pauses for 100 ms instead of 5 once the node has clients | At nice 16 it still took 6 to 10% of the machine, beside waiting statements. **Its effect on latency is not measured.** A heap of 2.8 GiB then takes 77 s instead of 12, and collections can fault for that long. **Removed** (it is `9bfc2dfa`): in two runs on separate machines the existing nodes were still faulting in their heaps during the joins, and two of them fell seconds behind the sale, though their hosts were busy too. **The removal may have been wrong for joiners:** 14 of 20 reached capacity in both of those runs, and 6 and 7 in the two runs after it. Pausing only on a new replica, on half of the joiners of one run, would decide it. |
 
 Three joiners ran side by side on twelve busy cores, with TLS and an AOT cache. Each then got 2,500 seat maps and 440 writes a second from a warm generator. Their heaps were too small to be prefaulted.
 The first two waves read 500 rows a round, and the first lost C2's time. Two more waves are omitted: the machine was saturated, and no variant sustained the rate.
