@@ -67,6 +67,26 @@ The last three joiners again had the others' shares. The very last of run 1 had 
 **A joiner needs a third less CPU, and on a tmpfs the joins took 30.3 s instead of 39.5** (one run each, on different machines, before the shorter warm-up). **On the disk no gain shows**, and the write p99 was higher than 0.3.1's in all three pairs.
 I did not find out whether that is the disk's state or a regression. At `0d9937e0`, on another machine, three pairs had given 0.78 of 0.3.1's time and a lower p99.
 
+## At `45356db4`
+
+The serving nodes [no longer rewrite the static table](compaction.md#static-rows-that-were-compacted-during-the-joins) during the joins. Two alternating, unchecked pairs under the profiler compare that change alone:
+
+| Commit | A node's compaction into the last level, CPU seconds | A joiner's | Time to serve | Stolen CPU seconds |
+|---|---|---|---|---|
+| Before, `863b2cc7` | 7.5, 5.7 | 2.5, 2.4 | 46.4, 45.0 s | 49, 4 |
+| After, `cb204a61` | 3.7, 2.1 | 3.0, 1.7 | 47.6, 32.7 s | 119, 3 |
+
+The work is gone, but two such pairs do not establish a gain in time. Three alternating, checked pairs followed on another machine, both versions without the profiler:
+
+| Version | Time to serve | The median joiner | Write p99 during | Lowest throughput of a second | Stolen CPU seconds in the whole run |
+|---|---|---|---|---|---|
+| 0.3.1 | 62.7, 51.9, 59.0 s | 60, 50, 58 s | 2,654, 1,622, 10,486 ms | 38, 20, 1% | 443, 117, 463 |
+| `45356db4` | 46.8, 41.4, 25.7 s | 40, 39, 24 s | 2,638, 963, 506 ms | 2, 44, 53% | 66, 128, 23 |
+
+All were correct; the third run of 0.3.1 did not sustain the rate. The ratios are 0.75, 0.80 and 0.44, **but only the second pair lost equally much to the host**, and 0.3.1 had taken 44 to 46 s on a quieter one.
+
+**A correction.** The snapshot has 740 MB since [rows are packed](stored-bytes.md); 870 MB is that of 0.3.1 and `8d3fafae`. So the disk's limit for the copy is about 22 s, by proportion, and the ratios to the limit at `99bc6d3a` are 15% too low.
+
 ## Tried without a gain
 
 Single unchecked runs; each group shared a machine. The slow periods lasted from 6 to 26 s, so **these runs cannot resolve 10%**.
@@ -88,5 +108,5 @@ I expected the syncs, about 1,200 a joiner by `strace`, to limit the disk, but i
 
 ## What stands in the way
 
-Half of 0.3.1's time is 23 s, and this disk needs 26 s for the copy's bytes alone. While it is slow, the nodes' compaction and the logs take about half of it.
+Half of 0.3.1's time on a quiet host is 23 s, and this disk needs about 22 s for the copy's bytes alone. While it is slow, the nodes' compaction and the logs take about half of it.
 While it is fast, the processors limit the copy to 600 to 1,100 MB/s of its 1,700. A joiner's largest remaining costs are compaction (2.9 s), C1 (2.2), C2 (1.3), the tail (1.0) and catch-up (1.0).
