@@ -32,7 +32,7 @@ My first version gave both variants the same name. The planner compares calls by
 | A locale for each cluster, as PostgreSQL has | No: existing clusters would keep the wrong answers |
 | **Read their expressions with `COLLATE "C"` added** | Chosen. Their meaning stays, and a dump shows and keeps it |
 
-The cost: `WHERE lower(email) = $1` no longer matches such an index until it is created again. Unique indexes and checks [also enforce](bug-upsert-after-upgrade.md) the Unicode meaning.
+The cost: `WHERE lower(email) = $1` no longer matches such an index until it is created again. Unique indexes and checks [also enforce](bugs/upsert-after-upgrade.md) the Unicode meaning.
 
 ## Regular expressions
 

@@ -38,7 +38,7 @@ future release must be able to read it. Version 1 has no marker, so 0.4.0 writes
 
 Nodes see the view at different times, and a transaction can span the finalization. A gate by log position would give one answer everywhere,
 but an origin computes index entries before its commit has a position. So the gate only permits writing something new, and what is written
-names its own version. The same holds for behavior that no format shows: [two builds lost a write](bug-mixed-builds-lose-write.md) because they
+names its own version. The same holds for behavior that no format shows: [two builds lost a write](bugs/mixed-builds-lose-write.md) because they
 read different keys. No test detects such a change; `docs/formats.md` lists the rule.
 
 ## Tools

@@ -59,4 +59,4 @@ I had expected runs to be free. One that fills a link's window balances the link
 A snapshot was advertised for at most 10 minutes, although its copy can take 40. The limit is now only its size at 16 MiB/s, and the log's retention. No test is large enough to reach it.
 
 The disk reserve stays capped at 16 GiB, although a slow copy can pin 25 GB of log. A larger reserve would refuse copies that fit, and make sources delete snapshots sooner. A joiner that runs short
-[takes new snapshots and keeps its complete files](bug-paused-copy-pins-log.md), so it loses little. The manual gives the figure.
+[takes new snapshots and keeps its complete files](bugs/paused-copy-pins-log.md), so it loses little. The manual gives the figure.

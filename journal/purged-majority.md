@@ -26,7 +26,7 @@ A voter without data must not stay in a majority: its log would be purged in tur
 was stalled. With the third voter down, it could never have been demoted. So the leader offers a skip only if the other voters answer, or a replica can take over. Otherwise
 the cluster still waits, and `recover` loses nothing.
 
-A crash inside the skip leaves [the old log or the new one](bug-crash-inside-log-skip.md).
+A crash inside the skip leaves [the old log or the new one](bugs/crash-inside-log-skip.md).
 
 ## Result
 

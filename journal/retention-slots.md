@@ -6,7 +6,7 @@ Three readers need log beyond the retention, and each had its own rule.
 
 | Reader | Mechanism | Defect |
 |---|---|---|
-| Archive | Reports to every node, a file on each, and gossip of positions and releases (430 lines) | A release had no order against a report, so a returning node [undid it](bug-stale-archive-position-purged-log.md). |
+| Archive | Reports to every node, a file on each, and gossip of positions and releases (430 lines) | A release had no order against a report, so a returning node [undid it](bugs/stale-archive-position-purged-log.md). |
 | Joiner | Pins in the memory of two sources | Lost when they restarted. |
 | Voter | None | It fell behind the retention, and then needed a copy. |
 
@@ -44,7 +44,7 @@ got its gap again. Such a node now stores a provisional slot. It commits it only
   That alone did not restore writes, and the same steps without an archive stopped too: a restarted node pinned its whole log for earlier downloads until it had registered, which is a commit. That pin now ends when all shards are open and no download exists.
 - A node that is down from before the upgrade until after a release imports its old file, and the slot has to be dropped once more.
 - An archiver whose first run ends before a majority answers has no slot. It warns meanwhile.
-- The epoch does not replace the [check of an archive's location](bug-copied-archive-shared-id.md), as the design had hoped. A clone that starts while the original is stopped has the latest epoch, so without that check
+- The epoch does not replace the [check of an archive's location](bugs/copied-archive-shared-id.md), as the design had hoped. A clone that starts while the original is stopped has the latest epoch, so without that check
   every `cp -a` would take the original's slot. It replaces the comparison of positions between running clones, and also tells an original that returns later. An exact clone whose original never runs again is a move.
 
 **Tests.** `SlotTableTest`, `RetentionSlotTest`, `RetentionTest`, and `ArchiveTest.anArchiveAndItsExactCloneGetASlotEachThatOnlyAnOperatorDrops`.

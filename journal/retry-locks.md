@@ -64,14 +64,14 @@ revoked would have created it again before its waiter ran, without end. And a lo
 
 | Former issue | Fix |
 |---|---|
-| [A deadlock took the locks before a savepoint](bug-deadlock-in-savepoint-loses-locks.md) | The rule above |
-| [Pipelines locked only 32 rows](bug-large-block-disables-optional-locks.md) | Separate capacities |
-| [A load ignored a ninth protected range](bug-load-ignores-ninth-protected-range.md) | Later declarations queue behind a waiting commit |
-| [Updates of a parent waited for a load](bug-parent-update-awaits-commit.md) | An existence read has a second hash, which only a deletion writes |
-| [Two staged changes of one definition](bug-staged-schema-change-livelock.md) | Its key is locked before staging |
+| [A deadlock took the locks before a savepoint](bugs/deadlock-in-savepoint-loses-locks.md) | The rule above |
+| [Pipelines locked only 32 rows](bugs/large-block-disables-optional-locks.md) | Separate capacities |
+| [A load ignored a ninth protected range](bugs/load-ignores-ninth-protected-range.md) | Later declarations queue behind a waiting commit |
+| [Updates of a parent waited for a load](bugs/parent-update-awaits-commit.md) | An existence read has a second hash, which only a deletion writes |
+| [Two staged changes of one definition](bugs/staged-schema-change-livelock.md) | Its key is locked before staging |
 | A load starved if each attempt used another connection | The node remembers its losses under the statement that staged. A small transaction with that statement can consume them |
 
-[A publication can still miss a row lock](bug-staged-write-ignores-row-locks.md). The change deleted 1,037 lines and added 1,131, so the code did not shrink.
+[A publication can still miss a row lock](bugs/staged-write-ignores-row-locks.md). The change deleted 1,037 lines and added 1,131, so the code did not shrink.
 
 ## Three faults found afterwards
 

@@ -3,9 +3,9 @@
 ## Problem
 
 An entry was framed only by its own length, so damage hid where the next entry began. Three searches had grown around that: for an entry that chains to the segment's end,
-for one that [reaches the term of a later entry](bug-damage-hides-rest-of-segment.md), and for [the end of unreadable sectors](bug-unreadable-block-hid-log-entries.md).
+for one that [reaches the term of a later entry](bugs/damage-hides-rest-of-segment.md), and for [the end of unreadable sectors](bugs/unreadable-block-hid-log-entries.md).
 Each left an expected failure. After a restart, only the first damage of a segment had a known offset, so only it could be requested from a peer.
-The voters of purged batches were [only in the two manifests](bug-damaged-log-manifest.md).
+The voters of purged batches were [only in the two manifests](bugs/damaged-log-manifest.md).
 
 The sparse index in memory also grew with the log: one map entry for each 128 KiB, or four million for 500 GB.
 
@@ -44,4 +44,4 @@ The index takes 32 bytes for each batch: 3% of a 1 KiB batch, and 16% of one of 
 
 ## Not solved
 
-[An unreadable sector beyond the sync mark](bug-unreadable-log-end-stops-start.md) still ends the start.
+[An unreadable sector beyond the sync mark](bugs/unreadable-log-end-stops-start.md) still ends the start.

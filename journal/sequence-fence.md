@@ -3,7 +3,7 @@
 ## Problem
 
 `setval` takes effect at commit, and until then other sessions use the old counter. On a new sequence, A ran `setval('s', 2)` and stored `nextval`, and B
-stored three values: 1, 2, 3, 3 were committed. PostgreSQL at SERIALIZABLE gives 3, 4, 5, 6. An [earlier fix](bug-setval-in-block-repeats-values.md) covered only
+stored three values: 1, 2, 3, 3 were committed. PostgreSQL at SERIALIZABLE gives 3, 4, 5, 6. An [earlier fix](bugs/setval-in-block-repeats-values.md) covered only
 a `setval` beyond the session's own `nextval`.
 
 ## Options

@@ -1,13 +1,13 @@
 # The floor of `SerializabilityTest` failed after a change to staging
 
-Found by running the module's tests after [a change to staging](bug-loads-starve-slow-commit.md).
+Found by running the module's tests after [a change to staging](bugs/loads-starve-slow-commit.md).
 
 **How it showed.** Two of the 84 fixed seeds committed 12 of 48 transactions, and the test required more than a quarter. Both histories were serializable.
 
 **First analysis.** Its clients give up at random, and any change of the messages draws new histories. For staged transactions with a hot counter, the mean was 21.7 commits before the change and 21.6 after it, over 200 seeds.
 The floor failed in one of them before, and in five after. Twice as many transactions did not help: the spread grew with them.
 
-**Cause.** [Retries lost their table locks](bug-retry-loses-table-locks.md), with or without that change, which kept the mean close enough to the floor for some seeds to fail.
+**Cause.** [Retries lost their table locks](bugs/retry-loses-table-locks.md), with or without that change, which kept the mean close enough to the floor for some seeds to fail.
 Commits of 48, with staging and a hot counter, in a copy of the test with the seeds `7i + 2`:
 
 | Version | `i` | Mean | Minimum | Failed seeds |
@@ -28,4 +28,4 @@ Without failovers those runs take 6.6 s of simulated time instead of 4.8 s.
 
 - In one, four transactions aborted each other for the whole minute, while a failover every 0.2 s removed their table locks.
 - In the three others that were examined, a request got `57P03`. The traced one was a commit that had been refused as stale for over 30 s, during which its connection was reset five times.
-  The limit on lost sessions [counted across such refusals](bug-refused-commit-gets-57p03.md).
+  The limit on lost sessions [counted across such refusals](bugs/refused-commit-gets-57p03.md).

@@ -4,10 +4,10 @@
 
 A node had room for one log, and a copy needs the new log first. So a node behind the retention discarded its shards and reset its log before it fetched a byte. A node with a damaged
 entry deleted the segment in order to start its copy, and a repair on a full disk deleted the old shard. Each fix added a question to the peers before the deletion
-([1](bug-replica-discards-last-copy.md), [2](bug-returning-voter-discards-second-copy.md), [3](bug-log-discarded-on-one-witness.md), [4](bug-repair-on-a-small-disk.md)), but no answer can promise that
+([1](bugs/replica-discards-last-copy.md), [2](bugs/returning-voter-discards-second-copy.md), [3](bugs/log-discarded-on-one-witness.md), [4](bugs/repair-on-a-small-disk.md)), but no answer can promise that
 the peer survives the copy. Six expected-failure tests remained.
 
-The same order caused an outage. The copy needed commits (a withdrawal and three barriers), so [a voter that every majority needs](bug-purged-voter-stops-writes.md) could not copy. Both earlier fixes let it
+The same order caused an outage. The copy needed commits (a withdrawal and three barriers), so [a voter that every majority needs](bugs/purged-voter-stops-writes.md) could not copy. Both earlier fixes let it
 acknowledge before it had the data, and both lost rows.
 
 ## Options
@@ -32,7 +32,7 @@ Only the last was built; the others were rejected by reading the code.
   The damaged segment then has no pin, and the ordinary rule deletes it. A repair shard by shard was rejected here: the log between the old and the new shard is unreadable, so a copy is unverified when it replaces the old one.
 - **The store opens before the registration.** A restarted leader cannot register until the lagging voter acknowledges, and is that voter's only source.
 - **The live tail is retried when the build stalls for 5 s.** This replaces the probe before the discard. It is needed for progress only: if the leader dies, the node that returns may have a log but no shards.
-- **Without space, wait.** Waiting was [rejected before](bug-repair-deletes-files-before-replacement.md#limits) because such a node is never repaired. It now names the command that deletes early. A restarted replica that
+- **Without space, wait.** Waiting was [rejected before](bugs/repair-deletes-files-before-replacement.md#limits) because such a node is never repaired. It now names the command that deletes early. A restarted replica that
   could choose replays the log if the copy would not fit.
 - **A damaged block fails only its reads.** The store used to close the shard, and verified the damaged file at each reopening, so it never reopened.
 

@@ -4,7 +4,7 @@
 computed before its first row. A cursor must look lazy, so eleven classes recorded that run and replayed it: with a seeded `random()`, captured settings and spare rows.
 There were four ways to lock. Twelve known issues came from this. In the worst, a cursor returned as free a seat that its transaction had sold.
 
-**The wrong reference.** Real laziness [had been rejected](bug-locks-of-unfetched-rows.md) because a later fetch got `40001` "where PostgreSQL returns all rows".
+**The wrong reference.** Real laziness [had been rejected](bugs/locks-of-unfetched-rows.md) because a later fetch got `40001` "where PostgreSQL returns all rows".
 That was PostgreSQL at `READ COMMITTED`. At `SERIALIZABLE`, which Turnstile promises, PostgreSQL 15 also gives `40001`. The differential tests now run at that level.
 
 ## Design
@@ -14,7 +14,7 @@ That was PostgreSQL at `READ COMMITTED`. At `SERIALIZABLE`, which Turnstile prom
 | `RowCursor.advance(demand)`: the rows that the consumer will certainly take. `LockRows` locks them in one request | `LockBound`, the incremental cursor, `LockOnFetchResult`, `LockedScan` |
 | `CommandView`: the writes before a command. A row with a later write is skipped when it is due | A transaction-wide mode that hid writes, write watches, the statement's buffer of pending writes, `WriteBoundary` |
 | A step for each Execute or `FETCH`. The first can restart; a later one refreshes its reads, or fails with `40001` | `LockedRowTracker`, `RecheckedResult` |
-| `StepRunner` around each step: it undoes advisory locks after a conflict, and moves the snapshot after a grant | Computing all rows with session effects at once. Its absence had sunk [an earlier attempt](bug-advisory-locks-of-unread-rows.md) |
+| `StepRunner` around each step: it undoes advisory locks after a conflict, and moves the snapshot after a grant | Computing all rows with session effects at once. Its absence had sunk [an earlier attempt](bugs/advisory-locks-of-unread-rows.md) |
 | A row lock belongs to the savepoint of its fetch, as in PostgreSQL | Keeping all of a savepoint's locks beside a portal |
 
 `sql` lost 3,705 lines and gained 1,629, including [the check for phantoms](skip-locked-phantoms.md).
@@ -32,14 +32,14 @@ That was PostgreSQL at `READ COMMITTED`. At `SERIALIZABLE`, which Turnstile prom
 - **A sort below the lock.** Skipped rows need replacements, but an unbounded sort gives `53200` for `ORDER BY ... LIMIT 1 FOR UPDATE` on a large table. The sort keeps its bound,
   and runs again with a larger one when asked for more; it fails with `40001` unless the rows that it has returned are the same. A volatile input is sorted whole if rows can be skipped.
 - **Releasing an advisory lock only when a later statement waits** would keep the node's retry after `pg_advisory_unlock`. It needs a hook in every wait, including the commit's. Not built:
-  the unlock takes effect at once, as it already did in a block. A retry after a release inherits no row locks, which avoids [the deadlock](bug-late-advisory-release.md) of the first version.
+  the unlock takes effect at once, as it already did in a block. A retry after a release inherits no row locks, which avoids [the deadlock](bugs/late-advisory-release.md) of the first version.
 
 ## Costs
 
 - A cursor pays a round trip for each fetch. A later fetch gets `40001` where the other writer used to wait. After three losses, the first fetch reads and protects all candidates.
 - A cursor that sorts has read all its rows, so a change to an unfetched one fails a transaction that writes. PostgreSQL commits there.
 - A cursor with effects cannot be buffered, so it counts as a savepoint until its last row. 200 open locking cursors between 100 MB of writes used to commit, and now get `54000`.
-- A sorted portal evaluates its select list at each fetch. [PostgreSQL does so only under `DECLARE`](bug-sorted-portal-repeats-subquery.md); imitating that was given up.
+- A sorted portal evaluates its select list at each fetch. [PostgreSQL does so only under `DECLARE`](bugs/sorted-portal-repeats-subquery.md); imitating that was given up.
 
 ## Round trips
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The origin of a write computed index keys with its JDK's rules. With 2025a on one node and 2026a on another, a unique index on
-`at AT TIME ZONE 'Europe/Chisinau'` [missed rows and admitted duplicates](bug-index-keys-depend-on-jdk.md). Shipping rules with the product was tried and reverted:
+`at AT TIME ZONE 'Europe/Chisinau'` [missed rows and admitted duplicates](bugs/index-keys-depend-on-jdk.md). Shipping rules with the product was tried and reverted:
 it only moved the change to the product's upgrade.
 
 ## Options
@@ -21,7 +21,7 @@ it only moved the change to the product's upgrade.
 | | **One transaction that locks the affected tables** | Chosen. A violation rolls everything back |
 | Indexes of earlier releases | Assume that they match the seed | No: nothing records which JDK wrote an entry, and the upgrade is a likely time to change it |
 | | Rebuild them at the start | No: it would block writers unasked, and fail on duplicates that nobody is there to resolve |
-| | **Read them as stale until the refresh** | Chosen, as [for other changed expressions](bug-upgrade-changes-indexed-values.md). Answers are right at once, but slow |
+| | **Read them as stale until the refresh** | Chosen, as [for other changed expressions](bugs/upgrade-changes-indexed-values.md). Answers are right at once, but slow |
 
 `AT TIME ZONE` and `date_trunc` with a zone are the only immutable functions that use a region. They read the rules' hash in their transaction, once a statement, so a writer
 conflicts with an update. The session's zone and literals have no transaction (Bind, output after the commit), and use what the node had applied at most a second ago.

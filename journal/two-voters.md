@@ -4,7 +4,7 @@
 
 The planner rounded the voters down to an odd count, so a cluster of two nodes had one voter. Each commit was on one disk when it was acknowledged.
 A voter that was cut off kept committing while a copy of its directory took over its address, and a seat could be sold twice.
-[That entry](bug-replaced-machine-keeps-voting.md) proves that no rule prevents this, but it takes as given that the first of two nodes must commit without the second.
+[That entry](bugs/replaced-machine-keeps-voting.md) proves that no rule prevents this, but it takes as given that the first of two nodes must commit without the second.
 
 ## Options
 
@@ -13,7 +13,7 @@ A voter that was cut off kept committing while a copy of its directory took over
 | One voter | Survives the loss of the replica, but not of the voter. Two histories are possible, and the loss of the voter's disk loses acknowledged commits. |
 | One voter with a lease from its replica | Stops when the replica is down, as two voters do, and makes commits depend on a clock. |
 | Two voters that shrink to one when the other is silent | Both sides of a partition would shrink. |
-| Stay at one voter while a third node is joining | A copy can take hours, or never end. [The same wait](bug-only-voter-waited-for-zone.md) was a bug before. |
+| Stay at one voter while a third node is joining | A copy can take hours, or never end. [The same wait](bugs/only-voter-waited-for-zone.md) was a bug before. |
 | **Two voters** | Chosen. Each commit passes the other node, which admits one history. |
 
 Two voters already existed, after a removal and for a moment during growth, so only the planner's target changed. The first four options were rejected by reasoning.

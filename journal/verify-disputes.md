@@ -2,7 +2,7 @@
 
 ## Problem
 
-`verify` compared one hash for each shard, and let a majority decide. Copies inherit a fault, so [witnesses](bug-verify-deletes-correct-voter.md) and then [origins](bug-verify-outvoted-correct-copy.md) restricted that vote.
+`verify` compared one hash for each shard, and let a majority decide. Copies inherit a fault, so [witnesses](bugs/verify-deletes-correct-voter.md) and then [origins](bugs/verify-outvoted-correct-copy.md) restricted that vote.
 The second entry shows that no rule can finish the job: a wrong earliest copy and a wrong majority have the same contents, digests and origins. In those cases `verify` only alerted, and the wrong node kept answering.
 
 ## Options

@@ -15,7 +15,7 @@ finished download in `incoming/`, whose files are hard links to the wrong ones.
 | A majority of the scanned nodes | Twenty joiners share one snapshot. After copying a wrong source they outvote the eleven right nodes, which would delete the only right data. |
 | **A majority that matches in every shard, and includes half of the voters** | Chosen. Voters are rarely sources or recent joiners. |
 
-[Witnesses](bug-verify-deletes-correct-voter.md) later restricted this rule, and the coordinator now [stores its verdicts](bug-verify-alerts.md).
+[Witnesses](bugs/verify-deletes-correct-voter.md) later restricted this rule, and the coordinator now [stores its verdicts](bugs/verify-alerts.md).
 
 Without such a majority nothing is deleted, the nodes keep serving, and the alert stays until a `verify` matches. That includes an only voter that differs from its replicas.
 

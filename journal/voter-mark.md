@@ -10,7 +10,7 @@ The [recovery gate](recovery-gate.md) took every start for a possible rollback o
 | A power loss, after which one of three, or two of five, never return | The same. All eight waits ended with `recover`, and none had lost anything |
 | A dead voter's replacement restarts during its promotion | No commit for 70 s, although two of three voters never stopped |
 
-And a copy of an only voter on another machine [committed beside its original](bug-replaced-machine-keeps-voting.md).
+And a copy of an only voter on another machine [committed beside its original](bugs/replaced-machine-keeps-voting.md).
 
 Evidence against a rollback existed, the *commit mark* in `/dev/shm`. But it was written only with one or two voters, only by a process that already knew
 its directory to be current, and specially after `recover`. It had the committed position, which says nothing about votes or about acknowledged entries that a follower does not know to be committed.
@@ -38,7 +38,7 @@ its floor, and its comparison with the commits that replicas know.
 | A mark with the log's last entry in memory | After a kill under load the disk is behind it. The mark needs the term at the synced position, which `LogState` now has. |
 | The highest entry ever acknowledged | A later leader can truncate it, and the log then never reaches the mark. The mark follows the synced end down too. |
 | Open at the mark's entry as a floor, even if the log is behind it | Safe by the floor's own argument, and more available. Rejected because P6 says that an old disk catches up *before* it votes. |
-| Require the vote file to reach the mark | A kill between the mark and the fsync would close the gate. Adopting the mark's vote is exact, and also covers a term that [a failing disk kept only in memory](bug-failing-voter-blocks-gate.md). |
+| Require the vote file to reach the mark | A kill between the mark and the fsync would close the gate. Adopting the mark's vote is exact, and also covers a term that [a failing disk kept only in memory](bugs/failing-voter-blocks-gate.md). |
 | Open at once, without asking anybody | The mark is exact only for this machine. A copy can have run elsewhere; and two former voters would elect each other before the survivor of a `recover` had answered. |
 | A clean-stop file without witnesses | Every image of the stopped machine has it, and that is when images are taken. |
 | A token that any majority can grant | Among three voters, the two majorities of two starts share only the restarted voter. The file therefore names its witnesses. |
@@ -101,7 +101,7 @@ The models have fixed voters. A witness must have the same voters as the stoppin
 Those are single runs on a machine with a load average above 50. Polls that wait 2 s for the silent voters make up much of the last row.
 
 Each log fsync of a voter is followed by one write of the mark: 2.2 us of CPU time, or 3.8 us with the second file in a state directory on another device (300,000 writes, three runs each).
-There is no further fsync or message. A store into a mapped page would be cheaper, but [ends the process if the file is truncated](bug-truncated-commit-mark.md).
+There is no further fsync or message. A store into a mapped page would be cheaper, but [ends the process if the file is truncated](bugs/truncated-commit-mark.md).
 
 The simulator's `progress` invariant now allows every restart beside a faulty minority, and its operator runs `recover` only without an intact majority.
 A simulated power loss now deletes the mark. One seed then reached the documented wait of a rebooted only voter for a lost member, so the operator confirms that too.

@@ -24,7 +24,7 @@ public record PgServerConfiguration(
     String threadNamePrefix) {
   /**
    * The most that a connection holds without a charge: its objects, its small buffers, and the
-   * guaranteed parts of its allowances. See journal/bug-connections-in-small-heap.md.
+   * guaranteed parts of its allowances. See journal/bugs/connections-in-small-heap.md.
    */
   public static final int HEAP_BYTES_PER_CONNECTION = 72 << 10;
 }

@@ -95,7 +95,7 @@ class SimulatorTest {
     }
   }
 
-  /** See journal/bug-hung-leader-keeps-leading.md. */
+  /** See journal/bugs/hung-leader-keeps-leading.md. */
   @Test
   void resumesWhenTheFollowersOfALeaderWithHungWorkersRestart() {
     Simulator.Report report = Simulator.runSeeds(56_144, 1, _ -> false);
@@ -104,7 +104,7 @@ class SimulatorTest {
     assertThat(report.describeFailures().toString()).contains("progress", "HUNG_WORKERS");
   }
 
-  /** See journal/bug-no-leader-after-disk-losses.md. */
+  /** See journal/bugs/no-leader-after-disk-losses.md. */
   @Test
   void electsALeaderAfterSuccessiveDiskLosses() {
     Simulator.Report report = Simulator.runSeeds(63_909, 1, _ -> false);

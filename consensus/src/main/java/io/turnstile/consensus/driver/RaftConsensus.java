@@ -500,7 +500,7 @@ public final class RaftConsensus implements Consensus {
   /**
    * A term that is only in memory lasts until a restart, which closes this node's own gate or finds
    * the term in the mark. The node grants no vote and takes no entry meanwhile. See
-   * journal/bug-failing-voter-blocks-gate.md.
+   * journal/bugs/failing-voter-blocks-gate.md.
    */
   private <T> CompletableFuture<T> delayUnlessVoteIsUnwritable(T response) {
     return getParts().node().findVoteProblem().isPresent()

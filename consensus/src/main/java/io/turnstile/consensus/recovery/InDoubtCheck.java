@@ -34,7 +34,7 @@ import java.util.stream.LongStream;
  *   <li>The process that submitted it still runs, and has had no session in a later term.
  * </ol>
  *
- * <p>Used once, on the core's thread. See journal/bug-recover-commits-refused-transaction.md.
+ * <p>Used once, on the core's thread. See journal/bugs/recover-commits-refused-transaction.md.
  */
 final class InDoubtCheck {
   private static final Duration SUFFIX_TIMEOUT = Duration.ofSeconds(20);

@@ -7,7 +7,7 @@ import java.util.Optional;
 
 /**
  * Gives up a log that only slow nodes continue, once it has taken about as long as a copy would.
- * See journal/bug-replica-stays-on-slow-tail-source.md.
+ * See journal/bugs/replica-stays-on-slow-tail-source.md.
  */
 final class SlowTail {
   private static final Duration MIN_TIMEOUT = Duration.ofSeconds(10);

@@ -126,7 +126,7 @@ record ShardDatabase(RocksDB rocksDb, List<ColumnFamilyHandle> handles) implemen
    * <p>RocksDB's wait for an atomic flush can end as soon as an earlier flush has, so it is
    * repeated for each memtable that remains. Its own flushes for a checkpoint or a range compaction
    * have the same fault, so callers precede those with this one. See
-   * journal/bug-atomic-flush-returns-early.md.
+   * journal/bugs/atomic-flush-returns-early.md.
    */
   void flushMemtables(boolean shouldWait) throws RocksDBException {
     try (var options = new FlushOptions().setWaitForFlush(shouldWait).setAllowWriteStall(true)) {
