@@ -67,6 +67,22 @@ default memory of a 16 GiB machine, the heap is 2.8 GiB, and a joiner began to l
 The address range first came from the text of `GC.heap_info`. The launcher now chooses it with `-XX:HeapBaseMinAddress`. If the JVM cannot use that address, `madvise` fails or populates other memory, and changes no contents.
 Loading the native libraries on a second thread had no gain of its own on record, and is gone.
 
+### Only the pages that promotion needs
+
+A new replica then faulted in 2.8 GiB at the moment its first clients arrived: 0.24 to 0.40 of its four cores for 12 s, because each page is new to the virtual machine's host too. Huge pages were in use already.
+Its collector's log shows that it needs few of them. The young generation stays at its minimum of 512 MiB, which the join has touched, and the old one held 80 MiB 8 s after the join.
+
+| Option | Verdict |
+|---|---|
+| A twentieth of the speed once the node has clients (`9bfc2dfa`) | 14 of 20 joiners reached capacity instead of 6 or 7, but restarted nodes faulted under load for over a minute. Reverted. |
+| The same on new replicas only, or after a delay | Not built. It needs a rule for "new", and still faults in memory that the node may never use. |
+| A smaller young generation | Not built. It is touched before the node serves, and [many connections](request-cost.md) need its size. |
+| **Stay 64 MiB and an eighth ahead of the old generation**, which G1 fills from the lowest address | Chosen. One rule for all nodes, at the rate of promotion, and from the second second on. |
+
+Two joiners with `--memory 8GiB` ran side by side, and each then got 3,333 seat maps a second. In two waves the prefaulter took 0.41 and 0.44 CPU seconds in those 8 s before, and under 0.04 after.
+These pages were not new to the host, which makes them ten times cheaper than on a fresh machine. The resident size was 1.2 GiB instead of 3.1, and only the first collection had system time.
+A young generation that grows still faults its new regions in, once.
+
 ## Who reads `--memory`
 
 The heap size must be known before the JVM starts. The launcher used to find it with `sed`, a second parser that knew

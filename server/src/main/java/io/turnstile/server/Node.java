@@ -151,8 +151,7 @@ public final class Node {
     node.network.setJoinerCheck(node::isJoiner);
     node.core.start();
     ThreadPriorities.startPolling(node.environment, node::getDuty);
-    HeapPrefaulter.start(
-        node.environment, () -> node.core.getOrigin().getNotServingReason().isEmpty());
+    HeapPrefaulter.start(node.environment);
     nodeSecrets.ifPresent(node::startSecrets);
     node.startListeners(nodeSecrets);
     new CodeWarmer(
