@@ -147,3 +147,9 @@ The last joiner takes 1.6 to 2.1 times the limit, and the typical one 1.5 to 1.7
 - **Processors.** The limit leaves a joiner two of its four cores, and needs 4.2 CPU seconds for a GB. A join needs 10, of which 4.5 are the tunnels'. Even without compilers, the log and the benchmark, TLS and the writes would leave it near 1.25 times the limit.
 - **Slow hosts.** They make the whole tail, and a replica's work cannot move. An operator who needs twenty by a deadline can start 22.
 - **Capacity.** A new replica's first seconds are [short of processors](warm-up.md) too, and 6 to 14 of twenty carried their share within the window.
+
+## Questions for the final runs
+
+1. Do new replicas miss their capacity because of the prefaulter, or because of a late parent in the relay tree? Half of the joiners of one run get each variant.
+2. What does PostgreSQL take on the reference machines? Its earlier figure is from machines with half the cores.
+3. What do the final code and 0.3.1 take in turn, and what does a kill of the sequencer cost in mid-copy?
