@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class ReleaseContentsTest {
   /** The names of classes, enum constants and properties are in a class file's constant pool. */
@@ -40,6 +41,21 @@ final class ReleaseContentsTest {
       }
     }
     assertThat(matches).isEmpty();
+  }
+
+  @Test
+  void refusesAReleaseThatWasUnpackedOverAnother(@TempDir Path homeDirectory) throws Exception {
+    TestCluster.copyDirectory(TestCluster.HOME_DIRECTORY.resolve("bin"), homeDirectory);
+    Path libraryDirectory = Files.createDirectory(homeDirectory.resolve("lib"));
+    Files.createFile(libraryDirectory.resolve("turnstile-cli-0.3.1.jar"));
+    Files.createFile(libraryDirectory.resolve("turnstile-cli-0.4.0.jar"));
+    String launcher = homeDirectory.resolve("bin/turnstile").toString();
+
+    var result = TestCluster.runProcess(new ProcessBuilder(launcher, "prepare"));
+
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.output())
+        .contains("turnstile-cli-0.3.1.jar turnstile-cli-0.4.0.jar", "into an empty directory");
   }
 
   /** Replaced machines that all have the option cannot tell their start from the first one. */
