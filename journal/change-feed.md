@@ -36,3 +36,13 @@ One run of `benchmarks/change_feed.py turnstile` at `cbc88bef` on an idle 32-cor
 
 - If a node dies within a second or so of a confirmation, while a PostgreSQL subscriber has applied nothing since a table's copy ended, it can receive changes that the copy had. PostgreSQL has the same window after a crash.
 - `node remove` does not check whether that node has the last copy of a slot's log. The slot is then lost, with its error.
+
+## Beside PostgreSQL
+
+`benchmarks/change_feed.py turnstile` (or `postgres`) follows the sale with pgjdbc, and then reads the same changes twice as a backlog. These figures are from one run each,
+with one node, the writers and the consumer on 8 cores of a busy AMD EPYC machine. The writers limited the live rate.
+
+| Publisher | Live | Maximum lag | Backlog |
+|---|---|---|---|
+| Turnstile, with TLS | 95,000 rows/s; 21,000 of the offered 40,000 txn/s | 0.88 s | 693,000 to 727,000 rows/s |
+| PostgreSQL 15, without TLS | 43,000 rows/s; 11,700 of the offered 12,000 txn/s | 0.16 s | 62,000 to 70,000 rows/s; up to 104,000 in an earlier run |

@@ -20,7 +20,7 @@ Unless a VM is named, figures are CPU time on a shared machine at a load average
 | Drain, flush and compaction of all nodes' orders | 12 | 29 | 350 |
 | Protocol and commit, as in the sale | | | 400 |
 
-That is 1.56 ms with this machine's processor and no client. The VMs' processors differ by a factor of two: the fastest node ran 4,300 txn/s, which is its share of the target, and the slowest 1,700.
+That is 1.56 ms with the measured processor and no client. The VMs' processors differ by a factor of two: the fastest node ran 4,300 txn/s, which is its share of the target, and the slowest 1,700.
 The first two rows follow from the schema. Only an index that holds the columns would remove them, and as a default it would double the bytes that a joiner copies.
 
 ## Prefix filters

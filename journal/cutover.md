@@ -22,3 +22,14 @@ One transaction decides each direction, and the abandonment conflicts with it. A
 - The first pauses under the shop took 4.3 and 3.9 s, against 0.4 s on the way back. PostgreSQL waits for the shop's slow writers, which take up to 2 s, whereas Turnstile fails them with `40001`. It also cancels an autovacuum only after `deadlock_timeout`, for each table, so the fence lowers that. The pauses then took 3.1 s for 161 MB and 2.8 s for 994 MB, in single runs.
 
 **Tests.** `MigrateCommandTest`, `MigrationFaultTest`.
+
+## Measurements
+
+`benchmarks/migration.py` moves the shop from PostgreSQL 15. These are single runs, with one node, both servers and the load on 8 cores of a busy AMD EPYC machine.
+
+| Tables | `start`; `pg_dump \| psql` | Tail; PostgreSQL's subscriber, in rows/s | Pause under 2,000 txn/s; on the way back |
+|---|---|---|---|
+| 161 MB | 4.9 s; 2.2 s | 110,000; 94,000 | 3.1 s; 0.6 s |
+| 994 MB | 20.6 s; 13.8 s | 96,000; 74,000 | 2.8 s; 0.3 s |
+
+The pause includes the shop's slow transactions of up to 2 s. A node with `--memory 768MiB` applies a transaction of 600 MB.

@@ -70,3 +70,29 @@ The benchmark's queue fits the write buffer; a longer one is tested for correctn
 
 They served only a forward scan of all shards behind a known empty range. No benchmark with a target has such a scan, so they could not gain the 5% that a
 mechanism needs to stay, and their 138 lines were deleted without a new measurement. By the profile above, reading the head of such a queue costs up to 0.5 ms more.
+
+## Beside PostgreSQL
+
+Scans skip the deleted rows that an earlier scan has passed, so draining a queue takes linear time. Reading its oldest row takes
+2.8 times PostgreSQL's time on one node. On a follower of three it takes 4.3 times, which **misses** the target of 3: any strict read
+there already takes three times as long as PostgreSQL's read of the oldest row.
+
+```sh
+benchmarks/sql/queue.sh "$PWD/bin/turnstile" 3 15432 20    # launcher, nodes, base port, seconds of expiry
+benchmarks/sql/queue.sh postgres 1 15432 20
+```
+
+The table has an index on its expiry time. The drain deletes the 1,000 oldest rows in each statement. Under steady expiry, 2,000 holds a
+second arrive and live 5 s, one statement deletes the expired ones 20 times a second, and each read runs 100 times a second. Its
+mean latency counts from the intended start, over the last 10 s. The figures are the median and range of three alternating runs.
+
+| | PostgreSQL 15, one server | One node | A follower of three nodes |
+|---|---|---|---|
+| Drain 100,000 rows, s | 0.35 (0.23–0.37) | | 1.02 (0.98–1.12) |
+| Drain 300,000, s | 0.93 (0.74–1.02) | | 2.71 (2.65–3.02) |
+| Drain 1,000,000, s | 4.28 (3.78–4.94) | | 8.83 (8.59–10.24) |
+| `ORDER BY expires_at LIMIT 1`, ms | 0.33 (0.30–0.36) | 0.91 (0.77–0.92) | 1.40 (1.26–1.41) |
+| A read by key at the same time, ms | 0.27 (0.24–0.28) | 0.60 (0.57–0.64) | 1.02 (0.98–1.03) |
+
+All processes shared a 32-core AMD EPYC VM without other users, with fsync on. Turnstile ran commit `d6a8162` with TLS and `--memory 4GiB`;
+PostgreSQL ran without TLS, and its drains are from an earlier series on such a VM. Round by round, the ratio on one node was 2.6, 3.0 and 2.3.

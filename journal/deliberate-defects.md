@@ -33,3 +33,22 @@ the transfer, the applier and consensus were rewritten, at least three of the se
   follow the ready barrier, and the comparison of contents finds it instead. The test accepts either.
 - The first version of `EARLIER_TERM_COMMIT` would also have started the sequencer before the term's first entry was
   committed. A second edit keeps that rule, so that a failure is due to the commit rule alone.
+
+## What detects each defect
+
+| Defect | Detected by |
+|---|---|
+| `HANDOFF_BY_LOG_KEY`, `HANDOFF_BY_CLOCK` | The sale's checker and `verify`, in `HandoffCheckTest` |
+| `SKIPPED_BATCH`, `REPEATED_BATCH`, `EARLY_READ_GATE` | `DefectTest` |
+| `MARK_WITHOUT_ENTRY`, `MARK_WITHOUT_VOTE`, `MARK_WITHOUT_OPEN_GATE`, `GATED_VOTER_IS_CURRENT`, `REUSABLE_STOP_TOKEN`, `NO_STOP_FILE` | `VoterMarkSimulationTest` |
+| `READ_INDEX_OF_RUNNING_ROUND`, `READ_INDEX_OF_SLOWEST_FOLLOWER` | `ReadIndexTreeTest` |
+| `ORIGIN_COUNTS_OTHER_TERM` | About one simulator seed in a thousand; `CommitPathTest` tests the rule directly |
+| The others | The simulator, below |
+
+These are the numbers of failing seeds in `bin/simulate 0 2500 DEFECT`. Any change to the product shifts them.
+
+| Violated | Defects |
+|---|---|
+| Raft's safety properties | `NO_RECOVERY_GATE` 101, `NO_FSYNC` 39, `NO_VOTE_PERSISTENCE` 30, `CONCURRENT_VOTER_CHANGES` 22, `EARLIER_TERM_COMMIT` 4 |
+| `release`, or a wait behind a leaked lock | `REQUEST_AFTER_RELEASE` 32, `UNREPEATED_RELEASE` 6 |
+| `progress` | `REPEATED_TERM_RAISE` 26, `UNCOUNTED_PREDECESSOR` 20, `NO_SUFFIX_FETCH` 16, `VOTE_WITH_FAULTY_DISK` 13, `NO_LEADER_PROBES` 11, `VOTE_IN_NEW_FILE` 6, `ADDRESS_CHECK_BY_HOLDERS_ONLY` 6, and [rarer ones](faulty-minority.md#each-fix-removed) |

@@ -33,7 +33,22 @@ extents of 256 KiB in the file with the fewest users. A single file for the node
 
 ## Measurements
 
-[The figures](../docs/sql-performance.md#reports) are from a machine shared with other work. All six reports finish, with PostgreSQL's results.
+`benchmarks/sql/compare_reports.sh bin/turnstile 15432` runs six reports over 2,000,000 orders on one node with `--memory 1536MiB`, where they
+[spill to disk](../docs/sql.md#temporary-files), and on PostgreSQL 15 with parallel workers. A statement runs on one thread.
+Seconds, as the median and range of three alternating runs on a VM shared with other work (load average 40 to 70), so the figures are rough:
+
+| Report | Turnstile | PostgreSQL | Ratio |
+|---|---|---|---|
+| Revenue by day | 2.1 (1.1–2.3) | 1.1 (0.9–1.8) | 1.9 |
+| Distinct buyers | 2.3 (1.5–2.5) | 1.1 (0.9–1.2) | 2.1 |
+| Repeat purchases | 3.1 (2.6–3.6) | 3.3 (2.4–4.0) | 0.9 |
+| Running total | 4.1 (4.1–4.1) | 2.8 (2.2–2.8) | 1.5 |
+| Sorted export | 7.5 (6.8–7.6) | 3.1 (2.1–3.4) | 2.5 |
+| Revenue by customer | 7.6 (6.6–9.2) | 3.1 (2.2–4.1) | 2.4 |
+
+Beside them, the write p99 of a sale at 2,000 transactions/s rose from 6.0 to 14.5 ms, in one run.
+
+All six reports finish, with PostgreSQL's results.
 **Both other targets were missed:** three reports take 2.1 to 2.5 times PostgreSQL's time, and the write p99 rose 2.4 times.
 Earlier builds, at load averages up to 110, gave ratios of 1.5 to 4.0, and a p99 of 11 and 14 ms alone against 35 and 81 ms beside the reports.
 

@@ -44,3 +44,6 @@ On a loaded machine, more flush threads had seemed to make a restore slower (12.
 The aim was a rejoin ten times sooner than an empty join, after 2% more orders on 50 GB. At 8 GiB it is 3.2 times (2.3 against 7.4 s), where the start
 dominates. Extending the two slopes above to 50 GB gives about 5 against 36 s, which is no measurement and still a miss. Routing a pass and appending to the log
 are each one thread; routing several passes at once is the next step.
+
+On an idle machine with 32 AMD EPYC cores, without TLS or load, `benchmarks/replay.sh DIRECTORY 8 stale empty` restarted a replica that shared no file
+with its source. With 5.3 GB of files and 291 MB of missed log it was ready in 2.1 to 2.4 s, and an empty one in 7.4 to 8.0 s.

@@ -130,3 +130,39 @@ key column can have rows in every shard. Up to eight integers are now read one b
 three-node cluster, the node's CPU time for a query fell from 3.78, 3.98 and 3.81 ms to 1.79, 1.85 and 1.82 ms, and eight clients rose
 from about 820 to 1,700 queries a second. The machine was shared (load 65 to 100), and the versions ran one after the other. PostgreSQL
 ran 13,000 a second there, so 60 iterators are still the cost.
+
+## Beside PostgreSQL
+
+```sh
+source CLUSTER_DIRECTORY/env   # or set PGHOST, PGPORT, PGUSER and PGDATABASE
+benchmarks/sql/time_statements.sh 1000000
+```
+
+The 1,000,000 orders have seven columns, and are 115 bytes each as `COPY` text. There are a tenth as many customers. The
+script prints a checksum of each result; they were equal on both systems.
+
+| | Setup |
+|---|---|
+| Machine | 4 cores of a 32-core AMD EPYC VM, shared with other work (load average 94 to 150), so the figures are rough |
+| Turnstile | Commit `729a6ae`, one node with `--memory 6GiB --insecure`, fsync on |
+| PostgreSQL | Version 18, one server, `shared_buffers=1GB`, fsync on, default parallel workers |
+
+Milliseconds: the median and range of three runs, with the systems alternating.
+
+| Statement | Turnstile | PostgreSQL | Ratio |
+|---|---|---|---|
+| `COPY FROM` | 5,479 (5,200–5,982) | 3,117 (3,008–3,753) | 1.8 |
+| `COPY TO` | 3,654 (3,456–3,824) | 996 (888–1,007) | 3.7 |
+| `count(*)` | 333 (284–425) | 47 (44–55) | 7.1 |
+| Scan with `LIKE` | 535 (392–647) | 105 (91–157) | 5.1 |
+| `GROUP BY`, 200 groups | 375 (336–574) | 100 (100–113) | 3.8 |
+| `ORDER BY` without index, `LIMIT 100` | 526 (424–540) | 56 (56–59) | 9.3 |
+| Join of all rows by primary key | 1,398 (1,302–1,437) | 310 (302–338) | 4.5 |
+| Join of all rows without index | 1,332 (1,197–1,361) | 343 (282–356) | 3.9 |
+| Join of 2% by secondary index | 348 (311–637) | 77 (75–82) | 4.5 |
+| `UPDATE` of 10% | 815 (619–890) | 2,144 (1,917–2,272) | 0.4 |
+
+- Up to four background threads read ahead in the shards of a long scan, so it uses about two cores. When a node's
+  read-ahead memory is in use, further scans read on their own thread and are slower.
+- A `COPY FROM` above 8 MiB is [staged](../docs/transactions.md#large-transactions). Its rows are moved in the
+  background, which can overlap the statements that follow in this script.

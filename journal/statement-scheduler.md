@@ -46,7 +46,7 @@ A node of 1 GiB has two slots. After a handoff, a slot does nothing until the ke
 
 A prepared statement that has handed off twice in a row now does so before it starts, 15 times of 16. Those windows ran at a load average of 55 to 90.
 Switched every 2 s under one load, in medians of eight windows, `shop` ran 6,090 txn/s with everything, 6,060 without the prediction, and 6,560 if only threads that return from a handoff take the extra slots.
-So the gain comes from those threads. The prediction stays for its 8% in `interactive`, below, which is within this machine's noise; starting runners beyond the processors has shown no gain yet. Both have since been [measured and deleted](request-cost.md#other-changes).
+So the gain comes from those threads. The prediction stays for its 8% in `interactive`, below, which is within the noise of these runs; starting runners beyond the processors has shown no gain yet. Both have since been [measured and deleted](request-cost.md#other-changes).
 
 Twelve nodes on an idle machine then ran one checked, closed-loop pair of each mix (`benchmarks/transaction_cpu.py`). The pairs also differ by the store's families, the index layouts and the compiler's options, so they bound no single change.
 

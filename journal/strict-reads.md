@@ -57,7 +57,7 @@ needs a round trip to a majority, so at least four wake-ups remain where Postgre
 
 ## The result
 
-Three alternating runs of 2 s at `4af4d69`, in txn/s. The host delayed this machine more than that of the earlier published figures, so only these rows compare.
+Three alternating runs of 2 s at `4af4d69`, in txn/s. The host delayed this VM more than that of the earlier published figures, so only these rows compare.
 
 | | Before, `e04ac2e` | After | With polling |
 |---|---|---|---|

@@ -31,3 +31,18 @@ One run each on an idle 32-core machine, with these priorities and [less inlinin
 The first row was counted from `/proc`, and the others sampled by `perf`. The time did not fall, because [the disk](shared-disk.md) became the limit.
 
 On cores that other work saturates, the low priority has a price. Joiners' tails lag and change their upstream node every second or two, and the last joiner can serve 10 s after the median one.
+
+## The resulting nice values
+
+They are relative to the process's.
+
+| Threads | Voter, or has had clients | Other serving node | Not serving |
+|---|---|---|---|
+| Commit path; garbage collector | -15; -10 | -15; -10 | 6 |
+| Statements, snapshot transfers | 5 | 5 | 8 |
+| Flushes, compaction | 5 | 12 | 12 |
+| Compilers: C1; C2 | -5; 5 | 5; `SCHED_IDLE` | 8; `SCHED_IDLE` |
+| Scrubbing; warm-up | 12; 16 | 16 | 16 |
+| Others | 0 | 0 | 8 |
+
+That needs the right to raise a priority, which the shipped systemd unit gives. Without it, the first column always applies, and no value is below 0.

@@ -127,6 +127,6 @@ siblings. The wait for a session's commit was 2 ms two levels down and 5 to 8 ms
 
 ### Result
 
-The closed-loop peak with 768 writers was 41,700 and 47,000 txn/s on the same machines 50 minutes apart, against 40,000 to 42,800 on other machines before this round. That is within what the
+The closed-loop peak with 768 writers was 41,700 and 47,000 txn/s on the same machines 50 minutes apart, against 40,000 to 42,800 on other machines before these changes. That is within what the
 hosts do by themselves. The open loop adds slow writes and reads, and averaged 38,300 over 280 s. I had expected compaction and SQL to free most of a core on the sequencer's node;
 they freed about a tenth. With 1,152 writers the same machines held 40,000 for ten minutes, which confirms that latency, not CPU, sets the first limit.
