@@ -52,3 +52,16 @@ These are the numbers of failing seeds in `bin/simulate 0 2500 DEFECT`. Any chan
 | Raft's safety properties | `NO_RECOVERY_GATE` 101, `NO_FSYNC` 39, `NO_VOTE_PERSISTENCE` 30, `CONCURRENT_VOTER_CHANGES` 22, `EARLIER_TERM_COMMIT` 4 |
 | `release`, or a wait behind a leaked lock | `REQUEST_AFTER_RELEASE` 32, `UNREPEATED_RELEASE` 6 |
 | `progress` | `REPEATED_TERM_RAISE` 26, `UNCOUNTED_PREDECESSOR` 20, `NO_SUFFIX_FETCH` 16, `VOTE_WITH_FAULTY_DISK` 13, `NO_LEADER_PROBES` 11, `VOTE_IN_NEW_FILE` 6, `ADDRESS_CHECK_BY_HOLDERS_ONLY` 6, and [rarer ones](faulty-minority.md#each-fix-removed) |
+
+## Bounds of the models
+
+`models/check` removes each rule of these Spin models in the same way.
+
+| Model | Checks | Bounds |
+|---|---|---|
+| `recovery_gate` | No commit is lost, and no term has two leaders | Five fixed voters; one restored disk with two elections, or two with one election, also among four voters |
+| `voter_mark` | The same, with marks, clean stops and confirmed disks | Three fixed voters and two elections; one voter restarts twice, with or without a reboot and an image; or all lose power |
+| `recovery_gate_liveness` | A full restart ends in an election | Five voters, of which one dies at any time |
+| `read_index_tree` | A [relayed read index](../docs/replication.md#read-indexes) covers every earlier commit, and no parent stalls its child | Three levels, two reads, one commit; timeouts at any moment, and a parent that stops |
+| `follower_read_index`, `follower_read_voters` | So does one from a majority's logs | Three voters, two elections, two disks that can be restored, once in all; or four nodes and three changes of voters |
+| `join_handoff` | A joiner that serves has every transaction exactly once | Four transactions in any key order, two shards, purges, one crash |
