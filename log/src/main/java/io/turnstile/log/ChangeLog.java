@@ -115,59 +115,23 @@ public interface ChangeLog {
    */
   Optional<Cursor> findEndOfCurrentHistory();
 
-  /** Returns the cursor before the unrepaired batch that a read found damaged most recently. */
-  Optional<Cursor> findDamage();
-
-  /** Returns the request for a peer's batches after {@code damage}. Does not block. */
-  RepairRequest createRepairRequest(Cursor damage, int maxBytes);
-
-  /** Answers a peer's request. Blocks. */
-  RepairResponse readForRepair(RepairRequest request);
-
-  /**
-   * Overwrites damaged entries with a peer's batches after {@link #findDamage}. Writes only those
-   * whose hash chain leads to a hash of the index, an intact entry, the segment's end, or one of
-   * {@code sharedCursors}, which the peer's log must have. Blocks.
-   */
-  void repair(List<Batch> batches, List<Cursor> sharedCursors);
-
-  /** Returns whether the entry after {@code damage} was overwritten and is still unreadable. */
-  boolean isUnreadableAfterRepair(Cursor damage);
-
-  /** Reads the damaged entry again. If it is intact, clears the damage and its mark. Blocks. */
-  void recheckDamage();
-
   /**
    * Returns whether a revocable pin keeps the whole log, as for a reader whose unread log begins on
    * a peer.
    */
   boolean isStartRevocablyPinned();
 
+  /** Returns the operations on damaged entries. */
+  LogRepair getRepair();
+
   /** Returns the position of the oldest archive pin, or {@link LogPosition#MAX}. */
   LogPosition getArchivePinPosition();
-
-  /** Reports that no peer has repaired the batch after {@code damage}. Does not block. */
-  void markUnrepairable(Cursor damage);
 
   /**
    * Like {@link #getBounds}, but starts after unrepairable damage once no irrevocable pin keeps it.
    * As after a purge, this node's shards then durably have every commit before the start.
    */
   Optional<Bounds> getOfferedBounds();
-
-  /**
-   * Returns a position at or after the end of the damage that {@link #findDamage} reports. A shard
-   * at an earlier position cannot pass the damage.
-   */
-  Optional<LogPosition> findDamageEnd();
-
-  /**
-   * Purges through the damaged segment, when no peer retains it and no pin keeps any of it. Ends
-   * that segment, so that the peer and the pins can pass it before a later call. Blocks.
-   *
-   * @param peerPosition a peer durably has all commits through here; nothing after it is purged
-   */
-  void discardDamage(LogPosition peerPosition);
 
   /**
    * Calls {@code listener} serially and in order for each committed batch. It must return quickly.

@@ -90,7 +90,7 @@ final class RetentionPolicy {
     return pins.stream()
         .filter(pin -> pin.kind == PinKind.LOCAL)
         .map(pin -> pin.position)
-        .reduce(new LogPosition(Long.MAX_VALUE), LogPosition::min);
+        .reduce(LogPosition.MAX, LogPosition::min);
   }
 
   /** A reset log holds nothing that a pin from before the start protected. */

@@ -60,7 +60,7 @@ final class SegmentReader {
     return damage.findEnd(position);
   }
 
-  /** See {@link ChangeLog#isUnreadableAfterRepair}. */
+  /** See {@link LogRepair#isUnreadableAfterRepair}. */
   boolean isUnreadableAfterRepair(LogPosition position) {
     return damage.isRewritten(position);
   }

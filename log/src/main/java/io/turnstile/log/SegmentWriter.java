@@ -95,7 +95,7 @@ final class SegmentWriter {
     boundaries.clear();
     unindexedEntries.clear();
     isDirectoryDirty = false;
-    reader.forgetBefore(new LogPosition(Long.MAX_VALUE));
+    reader.forgetBefore(LogPosition.MAX);
     deleteSpareFile();
   }
 

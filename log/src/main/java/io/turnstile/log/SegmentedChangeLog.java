@@ -1,99 +1,48 @@
 package io.turnstile.log;
 
-import io.turnstile.runtime.Clock;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
-import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.Registration;
 import io.turnstile.runtime.VersionGate;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A change log in segment files. An append only enters the memory cache. A voter then calls {@link
  * #flush}; otherwise a background event loop writes and syncs, since a crash that loses committed
- * batches costs only a second fetch. That loop also moves the sync mark and purges. See
- * journal/change-log.md.
+ * batches costs only a second fetch. See {@link LogMaintenance} and journal/change-log.md.
  *
- * <p>Lock order: {@code appendLock}, {@code maintenanceLock}, the writer, the cache.
+ * <p>Lock order: {@code appendLock}, {@code maintenance}, the writer, the cache.
  */
 public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
-  private static final Logger logger = LoggerFactory.getLogger(SegmentedChangeLog.class);
-  private static final Duration MARK_INTERVAL = Duration.ofMillis(500);
 
   /** Syncing this often keeps each fsync short for the other users of the disk. */
   private static final long MAX_SYNC_BYTES = 4 << 20;
-
-  /** Below this much free space the log reports a disk problem, before a write fails. */
-  private static final long MIN_WRITABLE_BYTES = 32 << 20;
-
-  /** On a low disk, the pinned log takes at most this share of the space that it could take. */
-  private static final double MAX_PINNED_SPACE_SHARE = 0.75;
-
-  /**
-   * Damage at {@code location} that ends at or before {@code end}, in the log of {@code
-   * resetSequence}.
-   */
-  private record UnrepairableDamage(
-      SegmentReader.Location location, Cursor end, int resetSequence) {}
 
   private final Environment environment;
   private final Disk disk;
   private final Path directory;
   private final long maxUnwrittenBytes;
-  private final long minFreeBytes;
-  private final long segmentBytes;
-  private final EventLoop eventLoop;
   private final BatchCache cache;
-  private final SegmentReader reader;
   private final SegmentWriter writer;
   private final RetentionPolicy retention;
-  private final Clock clock;
+  private final CommittedReader committedReader;
+  private final LogSpace space;
+  private final LogMaintenance maintenance;
+  private final SegmentRepair repair;
   private final VersionGate versionGate;
   private final List<Consumer<Batch>> listeners = new CopyOnWriteArrayList<>();
+
+  /** Serializes the changes of {@link #cache}, and so the calls of {@link #listeners}. */
   private final Object appendLock = new Object();
-  private final Object maintenanceLock = new Object();
-  private final AtomicBoolean isMaintenanceRequested = new AtomicBoolean();
-  private volatile LogPosition durablePosition = LogPosition.ZERO;
+
   private volatile LogPosition consensusPosition = LogPosition.ZERO;
-  private volatile long freeBytes = Long.MAX_VALUE;
-  private volatile long dataBytes = Long.MAX_VALUE;
-
-  /** The size of the batches that this process has appended. */
-  private final AtomicLong appendedBytes = new AtomicLong();
-
-  /** The value of {@link #appendedBytes} above which appends from peers pause. */
-  private volatile long maxAppendedBytes = Long.MAX_VALUE;
-
-  private final AtomicReference<@Nullable String> writeFailure = new AtomicReference<>();
-  private volatile boolean isClosed;
-
-  /** Incremented before and after a reset, so that a concurrent read can discard its result. */
-  private final AtomicInteger resetSequence = new AtomicInteger();
-
-  private volatile @Nullable Bounds boundsBeforeReset;
-  private volatile @Nullable UnrepairableDamage unrepairableDamage;
-
-  // Guarded by maintenanceLock.
-  private long lastMarkNanos;
-  private final ManifestWriter manifestWriter;
-  private final SegmentIndexer indexer;
-  private boolean keepsIndex = true;
 
   private SegmentedChangeLog(
       Environment environment,
@@ -102,30 +51,20 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
       LogRecovery.Result recovered) {
     this.environment = environment;
     disk = environment.getDisk();
-    clock = environment.getClock();
     versionGate = environment.getVersionGate();
     this.directory = directory;
     maxUnwrittenBytes = configuration.cacheBytes() / 2;
-    eventLoop = environment.createEventLoop("change-log");
     cache = new BatchCache(configuration.cacheBytes());
-    reader = new SegmentReader(disk, directory);
+    var reader = new SegmentReader(disk, directory);
     writer = new SegmentWriter(environment, directory, configuration.segmentBytes(), reader, cache);
-    manifestWriter = new ManifestWriter(disk, directory);
-    indexer = new SegmentIndexer(disk, directory);
-    retention = new RetentionPolicy(clock, configuration);
-    minFreeBytes = configuration.minFreeBytes();
-    segmentBytes = configuration.segmentBytes();
-    lastMarkNanos = clock.getMonotonicNanos();
-    loadFiles(recovered);
-  }
-
-  private void loadFiles(LogRecovery.Result recovered) {
-    writer.loadFiles(recovered);
-    cache.reset(recovered.manifest().getCommitPoint(), recovered.suffix());
-    durablePosition = cache.getCommitPoint().cursor().position();
-    if (recovered.pendingRewrite().isPresent()) {
-      writeFailure.set("no space to write its unsynced end again");
-    }
+    retention = new RetentionPolicy(environment.getClock(), configuration);
+    committedReader = new CommittedReader(cache, writer, reader);
+    space = new LogSpace(disk, directory, configuration, cache, writer, retention);
+    maintenance = new LogMaintenance(environment, directory, cache, writer, space);
+    repair =
+        new SegmentRepair(
+            disk, directory, cache, writer, reader, committedReader, retention, maintenance);
+    maintenance.loadFiles(recovered);
   }
 
   /** Opens or creates the log in {@code directory}. Blocks. */
@@ -136,8 +75,8 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
     var log =
         new SegmentedChangeLog(
             environment, directory, configuration, LogRecovery.recover(environment, directory));
-    log.updateAppendLimit(disk.getFreeBytes(directory));
-    log.eventLoop.scheduleRepeatedly(MARK_INTERVAL, () -> log.runMaintenance(true));
+    log.space.updateAppendLimit(disk.getFreeBytes(directory));
+    log.maintenance.start();
     return log;
   }
 
@@ -165,9 +104,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
    * its segments tell neither what is committed nor the voters of purged batches.
    */
   public void enableManifestCopy() {
-    synchronized (maintenanceLock) {
-      manifestWriter.enableCopies();
-    }
+    maintenance.enableManifestCopy();
   }
 
   /**
@@ -176,42 +113,36 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
    * Returns the scrubber of all segments, which the caller runs, also after {@link #close}.
    */
   public SegmentScrubber enableVerification() {
-    synchronized (maintenanceLock) {
-      // An archive is read only by sequential scans, and another process prunes it.
-      keepsIndex = false;
-    }
-    return writer.enableVerification(durablePosition);
+    // An archive is read only by sequential scans, and another process prunes it.
+    maintenance.disableIndex();
+    return writer.enableVerification(maintenance.getDurablePosition());
   }
 
   @Override
   public Optional<Bounds> getBounds() {
-    while (true) {
-      int sequence = resetSequence.get();
-      List<Segment> segments = writer.getSegments();
-      Cursor end = cache.getCommitPoint().cursor();
-      if (sequence == resetSequence.get()) {
-        return end.equals(LogState.NO_CURSOR) || segments.isEmpty()
-            ? Optional.empty()
-            : Optional.of(new Bounds(segments.getFirst().start(), end));
-      }
-    }
+    return committedReader.getBounds();
+  }
+
+  @Override
+  public Optional<Bounds> getOfferedBounds() {
+    return repair.getOfferedBounds();
   }
 
   @Override
   public Bounds getLastBounds() {
-    return getBounds()
-        .or(() -> Optional.ofNullable(boundsBeforeReset))
+    return committedReader
+        .findLastBounds()
         .orElseThrow(() -> new IllegalStateException("directory=" + directory + " has no log"));
   }
 
   @Override
   public LogPosition getDurablePosition() {
-    return durablePosition;
+    return maintenance.getDurablePosition();
   }
 
   @Override
   public void syncThrough(LogPosition position) {
-    if (position.isAfter(durablePosition)) {
+    if (position.isAfter(maintenance.getDurablePosition())) {
       sync();
     }
   }
@@ -243,12 +174,8 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   public void reset(Cursor cursor) {
     replaceLog(
         () -> {
-          CommitPoint point = CommitPoint.createInitial(cursor);
           createDirectoryIfAbsent(disk, directory);
-          manifestWriter.clearFiles();
-          writer.reset(cursor);
-          writeManifest(LogManifest.create(writer.getSegments(), point));
-          cache.reset(point, List.of());
+          maintenance.resetFiles(cursor);
           retention.enablePurging();
         });
   }
@@ -259,7 +186,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
         () -> {
           writer.unloadFiles();
           whileClosed.run();
-          loadFiles(LogRecovery.recover(environment, directory));
+          maintenance.loadFiles(LogRecovery.recover(environment, directory));
         });
   }
 
@@ -275,18 +202,12 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   /** The log has no bounds until {@code replacement} has filled the cache again. */
   private void replaceLog(Runnable replacement) {
     synchronized (appendLock) {
-      synchronized (maintenanceLock) {
-        getBounds().ifPresent(bounds -> boundsBeforeReset = bounds);
-        resetSequence.incrementAndGet();
-        try {
-          cache.reset(LogManifest.EMPTY.getCommitPoint(), List.of());
-          manifestWriter.forgetManifest();
-          indexer.restartChecks();
-          durablePosition = LogPosition.ZERO;
-          replacement.run();
-        } finally {
-          resetSequence.incrementAndGet();
-        }
+      synchronized (maintenance) {
+        committedReader.runReset(
+            () -> {
+              maintenance.unloadFiles();
+              replacement.run();
+            });
       }
     }
   }
@@ -295,7 +216,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   public AppendResult append(Batch batch) {
     synchronized (appendLock) {
       Cursor end = cache.getCommitPoint().cursor();
-      if (end.equals(LogState.NO_CURSOR) || isClosed) {
+      if (end.equals(LogState.NO_CURSOR) || maintenance.isClosed()) {
         return AppendResult.GAP;
       }
       if (!batch.getPreviousCursor().equals(end)) {
@@ -309,7 +230,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
       if (!tryAdmitVersion(batch)) {
         return AppendResult.VERSION_REFUSED;
       }
-      if (!hasSpaceForAppend() && !cache.contains(batch.getEndCursor())) {
+      if (!space.hasSpaceForAppend() && !cache.contains(batch.getEndCursor())) {
         return AppendResult.DISK_FULL;
       }
       if (isBacklogged() && !cache.contains(batch.getEndCursor())) {
@@ -320,11 +241,10 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
         }
       }
       var _ = cache.append(batch);
-      appendedBytes.addAndGet(batch.getBytes().length);
+      space.recordAppend(batch);
       commitThrough(batch.getEndCursor().position());
-      if (cache.getUnwrittenBytes() >= Math.min(MAX_SYNC_BYTES, maxUnwrittenBytes / 2)
-          && isMaintenanceRequested.compareAndSet(false, true)) {
-        eventLoop.execute(() -> runMaintenance(false));
+      if (cache.getUnwrittenBytes() >= Math.min(MAX_SYNC_BYTES, maxUnwrittenBytes / 2)) {
+        maintenance.requestSync();
       }
       return AppendResult.APPENDED;
     }
@@ -357,8 +277,8 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   @Override
   public boolean appendUncommitted(Batch batch) {
     synchronized (appendLock) {
-      appendedBytes.addAndGet(batch.getBytes().length);
-      return !isClosed && tryAdmitVersion(batch) && cache.append(batch);
+      space.recordAppend(batch);
+      return !maintenance.isClosed() && tryAdmitVersion(batch) && cache.append(batch);
     }
   }
 
@@ -383,7 +303,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
     try {
       var _ = writer.flush(true);
     } catch (UncheckedIOException e) {
-      recordWriteFailure(e);
+      maintenance.recordWriteFailure(e);
     }
   }
 
@@ -394,16 +314,10 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
 
   @Override
   public Optional<String> findDiskProblem() {
-    String failure = writeFailure.get();
-    long currentFreeBytes = freeBytes;
-    if (failure != null) {
-      return Optional.of("cannot write the change log: " + failure);
-    }
-    return currentFreeBytes >= MIN_WRITABLE_BYTES
-        ? Optional.empty()
-        : Optional.of(
-            "the change log's disk has freeBytes=%d; expected at least %d"
-                .formatted(currentFreeBytes, MIN_WRITABLE_BYTES));
+    return maintenance
+        .findWriteFailure()
+        .map(failure -> "cannot write the change log: " + failure)
+        .or(space::findShortage);
   }
 
   @Override
@@ -433,195 +347,12 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
 
   @Override
   public ReadResult read(Cursor cursor, int maxBytes) {
-    while (true) {
-      int sequence = resetSequence.get();
-      Optional<ReadResult> cached = readCached(cursor, maxBytes);
-      if (cached.isPresent()) {
-        return cached.get();
-      }
-      LogPosition limit = cache.getReadablePosition();
-      ReadResult result =
-          writer
-              .findSegment(cursor.position())
-              .map(segment -> reader.read(segment, cursor, limit, maxBytes))
-              .orElseGet(ReadResult.Purged::new);
-      if (sequence != resetSequence.get()) {
-        reader.forgetBefore(new LogPosition(Long.MAX_VALUE));
-      } else if (result instanceof ReadResult.Damaged
-          && writer.findSegment(cursor.position()).isEmpty()) {
-        reader.forgetBefore(cursor.position().plus(1));
-        return new ReadResult.Purged();
-      } else {
-        return result;
-      }
-    }
-  }
-
-  /**
-   * Reads from disk the committed batches of the segment that continues {@code position}, or of the
-   * first one if that is purged. Returns the position through which the log is intact, or empty for
-   * damage after {@code position}, which {@link #findDamage} then reports. Blocks.
-   */
-  public Optional<LogPosition> verifySegmentAfter(LogPosition position) {
-    int sequence = resetSequence.get();
-    LogPosition limit = cache.getReadablePosition();
-    Segment segment =
-        writer.getSegments().stream()
-            .filter(candidate -> candidate.end().position().isAfter(position))
-            .findFirst()
-            .orElse(null);
-    if (segment == null || !position.isBefore(limit)) {
-      // The remaining batches are in memory.
-      return getBounds().map(bounds -> bounds.end().position()).filter(position::isBefore);
-    }
-    LogPosition end = LogPosition.min(limit, segment.end().position());
-    Cursor cursor = segment.start();
-    while (cursor.position().isBefore(end)) {
-      Optional<Cursor> next =
-          reader.read(segment, cursor, limit, MAX_SYNC_BYTES)
-                  instanceof ReadResult.Batches(List<Batch> batches)
-              ? Optional.of(batches.getLast().getEndCursor())
-              : reader
-                  .findDamageEnd(cursor.position())
-                  .filter(intact -> !intact.position().isAfter(position));
-      if (next.isEmpty()) {
-        break;
-      }
-      cursor = next.get();
-    }
-    if (sequence != resetSequence.get()) {
-      reader.forgetBefore(new LogPosition(Long.MAX_VALUE));
-      return Optional.empty();
-    }
-    if (cursor.position().isBefore(end) && writer.findSegment(cursor.position()).isEmpty()) {
-      reader.forgetBefore(cursor.position().plus(1));
-    }
-    return cursor.position().isBefore(end) ? Optional.empty() : Optional.of(end);
-  }
-
-  /**
-   * Returns the status of the segment file that continues {@code position}, or empty if that file
-   * is missing or has known damage. Blocks.
-   */
-  public Optional<Disk.FileStatus> findSegmentStatusAfter(LogPosition position) {
-    try {
-      Optional<Cursor> damagedStart =
-          findDamage().flatMap(damage -> writer.findSegment(damage.position())).map(Segment::start);
-      return writer
-          .findSegment(position)
-          .map(Segment::start)
-          .filter(start -> !damagedStart.equals(Optional.of(start)))
-          .map(start -> disk.getStatus(SegmentFile.getPath(directory, start)));
-    } catch (UncheckedIOException unreadableFile) {
-      return Optional.empty();
-    }
+    return committedReader.read(cursor, maxBytes);
   }
 
   @Override
-  public Optional<Cursor> findDamage() {
-    return Optional.ofNullable(reader.getDamage()).map(SegmentReader.Location::cursor);
-  }
-
-  @Override
-  public RepairRequest createRepairRequest(Cursor damage, int maxBytes) {
-    return new RepairRequest(damage, maxBytes, listCursorsAfter(damage.position()));
-  }
-
-  /**
-   * Returns the end of the damaged range, if known, which a lagging peer is likeliest to have, and
-   * the committed end of the segment, which confirms the most batches.
-   */
-  private List<Cursor> listCursorsAfter(LogPosition position) {
-    Cursor committed = cache.getCommitPoint().cursor();
-    Segment segment = writer.findSegment(position).orElse(null);
-    if (segment == null) {
-      return List.of();
-    }
-    Cursor end =
-        segment.end().position().isBefore(committed.position()) ? segment.end() : committed;
-    return reader
-        .findDamageEnd(position)
-        .map(next -> List.of(next, end))
-        .orElseGet(() -> List.of(end));
-  }
-
-  @Override
-  public RepairResponse readForRepair(RepairRequest request) {
-    while (true) {
-      int sequence = resetSequence.get();
-      ReadResult result = read(request.cursor(), request.maxBytes());
-      List<Cursor> sharedCursors =
-          result instanceof ReadResult.Batches
-              ? request.laterCursors().stream().filter(this::hasCursor).toList()
-              : List.of();
-      if (sequence == resetSequence.get()) {
-        boolean isObsolete =
-            getOfferedBounds()
-                .filter(bounds -> bounds.start().position().isAfter(request.cursor().position()))
-                .isPresent();
-        // During a reset, the two results can come from different logs.
-        return new RepairResponse(
-            result, sequence % 2 == 0 ? sharedCursors : List.of(), isObsolete, getRecoveryCount());
-      }
-    }
-  }
-
-  private boolean hasCursor(Cursor cursor) {
-    return cache.contains(cursor)
-        || writer
-            .findSegment(cursor.position())
-            .filter(segment -> reader.isIndexed(segment, cursor))
-            .isPresent()
-        || (read(cursor, 0) instanceof ReadResult.Batches(List<Batch> batches)
-            && !batches.isEmpty());
-  }
-
-  @Override
-  public void repair(List<Batch> batches, List<Cursor> sharedCursors) {
-    synchronized (maintenanceLock) {
-      SegmentReader.Location damage = reader.getDamage();
-      if (damage != null) {
-        LogPosition limit = cache.getReadablePosition();
-        // A reset may have replaced the log since the request.
-        LogPosition sharedPosition =
-            sharedCursors.stream()
-                .filter(this::hasCursor)
-                .map(Cursor::position)
-                .max(Comparator.naturalOrder())
-                .orElse(LogPosition.ZERO);
-        Segment segment = writer.findSegment(damage.cursor().position()).orElse(null);
-        if (segment != null && reader.repair(segment, damage, limit, batches, sharedPosition)) {
-          unrepairableDamage = null;
-          indexer.restartChecks();
-        }
-      }
-    }
-  }
-
-  @Override
-  public boolean isUnreadableAfterRepair(Cursor damage) {
-    return reader.isUnreadableAfterRepair(damage.position());
-  }
-
-  @Override
-  public void recheckDamage() {
-    SegmentReader.Location damage = reader.getDamage();
-    UnrepairableDamage marked = unrepairableDamage;
-    if (damage != null && isIntact(damage)) {
-      // Nothing would recheck a mark without damage. A read finds other damage again.
-      unrepairableDamage = null;
-      reader.clearDamage(damage);
-      logger.info("The change log is readable again after position={}", damage.cursor().position());
-    } else if (marked != null && !marked.location.equals(damage) && isIntact(marked.location)) {
-      unrepairableDamage = null;
-    }
-  }
-
-  private boolean isIntact(SegmentReader.Location location) {
-    return writer
-        .findSegment(location.cursor().position())
-        .filter(segment -> reader.isIntact(segment, location))
-        .isPresent();
+  public LogRepair getRepair() {
+    return repair;
   }
 
   @Override
@@ -629,83 +360,6 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
     return getBounds()
         .filter(bounds -> retention.hasRevocablePinBefore(bounds.start().position().plus(1)))
         .isPresent();
-  }
-
-  @Override
-  public void markUnrepairable(Cursor damage) {
-    int sequence = resetSequence.get();
-    SegmentReader.Location location = reader.getDamage();
-    if (location != null
-        && location.cursor().equals(damage)
-        && findUnrepairableEnd()
-            .filter(end -> end.position().isAfter(damage.position()))
-            .isEmpty()) {
-      listCursorsAfter(damage.position()).stream()
-          .findFirst()
-          .ifPresent(end -> unrepairableDamage = new UnrepairableDamage(location, end, sequence));
-    }
-  }
-
-  private Optional<Cursor> findUnrepairableEnd() {
-    return Optional.ofNullable(unrepairableDamage)
-        .filter(damage -> damage.resetSequence == resetSequence.get())
-        .map(UnrepairableDamage::end);
-  }
-
-  @Override
-  public Optional<Bounds> getOfferedBounds() {
-    return getBounds()
-        .map(
-            bounds ->
-                findUnrepairableEnd()
-                    .filter(
-                        start ->
-                            start.position().isAfter(bounds.start().position())
-                                && !start.position().isAfter(durablePosition)
-                                && retention.arePinsCreated()
-                                // A lagging peer would reset its log, which an archive can need.
-                                && !start.position().isAfter(retention.getArchivePinPosition())
-                                && !start.position().isAfter(retention.getPinnedPosition()))
-                    .map(start -> new Bounds(start, bounds.end()))
-                    .orElse(bounds));
-  }
-
-  @Override
-  public Optional<LogPosition> findDamageEnd() {
-    return findDamage()
-        .flatMap(damage -> listCursorsAfter(damage.position()).stream().findFirst())
-        .map(Cursor::position);
-  }
-
-  @Override
-  public void discardDamage(LogPosition peerPosition) {
-    synchronized (maintenanceLock) {
-      Optional<LogPosition> damaged = findDamage().map(Cursor::position);
-      Segment segment = damaged.flatMap(writer::findSegment).orElse(null);
-      if (segment == null) {
-        return;
-      }
-      if (segment.start().equals(writer.getSegments().getLast().start())) {
-        writer.startSegment(cache.getReadablePosition());
-      }
-      sync();
-      // A concurrent flush can have extended the segment.
-      LogPosition end = writer.findSegment(damaged.get()).orElseThrow().end().position();
-      if (end.isAfter(peerPosition) || retention.hasPinBefore(end)) {
-        // The intact entries can be the only durable copy of their commits.
-        return;
-      }
-      // A segment that still has uncommitted batches is the manifest's last, until a later call.
-      LogPosition lastStart = manifestWriter.getManifest().segments().getLast().start().position();
-      if (damaged.get().isBefore(lastStart)) {
-        while (writer.findSegment(damaged.get()).isPresent()) {
-          writer.purgeOldest(false);
-        }
-        logger.warn(
-            "Discarded the change log through the segment that is damaged after position={}",
-            damaged.get());
-      }
-    }
   }
 
   @Override
@@ -746,29 +400,22 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
 
   @Override
   public void setDataBytes(long sizeBytes) {
-    dataBytes = sizeBytes;
+    space.setDataBytes(sizeBytes);
   }
 
   @Override
   public long estimateBytesAfter(LogPosition position) {
-    return writer.getSegments().stream()
-        .mapToLong(segment -> segment.estimateBytesAfter(position))
-        .sum();
-  }
-
-  /** Returns how many unreadable entries have been found since the log was opened. */
-  public long getDamageCount() {
-    return reader.getDamageCount();
+    return space.estimateBytesAfter(position);
   }
 
   @Override
   public long getSegmentBytesThrough(LogPosition position) {
-    List<Segment> segments = writer.getSegments();
-    return segments.stream()
-        .limit(Math.max(0, segments.size() - 1))
-        .filter(segment -> !segment.end().position().isAfter(position))
-        .mapToLong(Segment::sizeBytes)
-        .sum();
+    return space.getSegmentBytesThrough(position);
+  }
+
+  @Override
+  public Optional<String> findAppendPause() {
+    return space.findAppendPause();
   }
 
   @Override
@@ -777,26 +424,13 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   }
 
   @Override
-  public Optional<String> findAppendPause() {
-    return appendedBytes.get() <= maxAppendedBytes
-        ? Optional.empty()
-        : Optional.of(
-            "the change log waits for the shards to apply and flush it, because its disk has only freeBytes="
-                + freeBytes);
-  }
-
-  @Override
   public long getFreeBytes() {
-    return freeBytes;
+    return space.getFreeBytes();
   }
 
   /** Makes every appended batch durable now, instead of in the background. Blocks. */
   public void sync() {
-    synchronized (maintenanceLock) {
-      if (getState().hasLog()) {
-        writeManifest(writer.flushForManifest());
-      }
-    }
+    maintenance.sync();
   }
 
   /**
@@ -816,15 +450,7 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   @Override
   public void close() {
     synchronized (appendLock) {
-      synchronized (maintenanceLock) {
-        runMaintenance(true);
-        isClosed = true;
-        try {
-          writer.close();
-        } catch (UncheckedIOException e) {
-          recordWriteFailure(e);
-        }
-      }
+      maintenance.close();
     }
   }
 
@@ -849,103 +475,5 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
         batch.getEndCursor().position().isAfter(end.position())
             || readCached(batch.getEndCursor(), 0).orElse(null) instanceof ReadResult.Diverged;
     return isDiverged ? AppendResult.DIVERGED : AppendResult.DUPLICATE;
-  }
-
-  /** The index comes first, so that it covers every entry that can count as damaged. */
-  private void writeManifest(LogManifest next) {
-    LogPosition end = next.getCommitPoint().cursor().position();
-    List<SegmentIndex.Entry> entries = writer.takeUnindexedEntries(end);
-    if (keepsIndex) {
-      indexer.appendEntries(entries);
-    }
-    manifestWriter.writeManifest(next);
-    durablePosition = end;
-  }
-
-  private void runMaintenance(boolean isMarkForced) {
-    synchronized (maintenanceLock) {
-      isMaintenanceRequested.set(false);
-      if (isClosed || !getState().hasLog()) {
-        return;
-      }
-      try {
-        try {
-          LogManifest next = writer.flushForManifest();
-          if (isMarkForced
-              || clock.getMonotonicNanos() - lastMarkNanos >= MARK_INTERVAL.toNanos()) {
-            writeManifest(next);
-            lastMarkNanos = clock.getMonotonicNanos();
-            if (keepsIndex) {
-              indexer.runStep(next.segments());
-            }
-          }
-        } finally {
-          purgeSegments();
-        }
-        if (writeFailure.getAndSet(null) != null) {
-          logger.info("Writes to the change log in directory={} have resumed", directory);
-        }
-      } catch (UncheckedIOException e) {
-        recordWriteFailure(e);
-      }
-    }
-  }
-
-  private void recordWriteFailure(UncheckedIOException failure) {
-    String message = String.valueOf(failure.getMessage());
-    if (writeFailure.getAndSet(message) == null) {
-      logger.error("Cannot write the change log in directory={}; retrying: {}", directory, message);
-    }
-  }
-
-  private void purgeSegments() {
-    while (true) {
-      freeBytes = disk.getFreeBytes(directory);
-      boolean isDiskLow = freeBytes < minFreeBytes;
-      if (isDiskLow) {
-        writer.deleteSpareFile();
-      }
-      if (!retention.canPurgeOldest(
-          writer.getSegments(),
-          durablePosition,
-          new RetentionPolicy.DiskUsage(freeBytes, dataBytes))) {
-        updateAppendLimit(freeBytes);
-        return;
-      }
-      writer.purgeOldest(isDiskLow);
-    }
-  }
-
-  private boolean hasSpaceForAppend() {
-    if (appendedBytes.get() > maxAppendedBytes) {
-      try {
-        updateAppendLimit(disk.getFreeBytes(directory));
-      } catch (UncheckedIOException e) {
-        return false;
-      }
-    }
-    return appendedBytes.get() <= maxAppendedBytes;
-  }
-
-  /**
-   * Computes how much can be appended until the next call, so that an append need not query the
-   * disk. What an earlier process appended does not count: a start pins all of it until the shards
-   * open, which can require new commits.
-   */
-  private void updateAppendLimit(long currentFreeBytes) {
-    long totalBytes = appendedBytes.get();
-    LogPosition pinned = retention.getPinnedPosition();
-    long pinnedBytes = Math.min(totalBytes, estimateBytesAfter(pinned));
-    double allowedBytes =
-        Math.max(
-                (double) currentFreeBytes - (double) minFreeBytes,
-                MAX_PINNED_SPACE_SHARE * ((double) currentFreeBytes + (double) pinnedBytes)
-                    - (double) pinnedBytes)
-            - (double) cache.getUnwrittenBytes();
-    if (getSegmentBytesThrough(new LogPosition(Long.MAX_VALUE)) == getSegmentBytesThrough(pinned)) {
-      // Waiting would free nothing, because the last segment is never purged.
-      allowedBytes = Math.max(allowedBytes, (double) segmentBytes);
-    }
-    maxAppendedBytes = (long) ((double) totalBytes + allowedBytes);
   }
 }

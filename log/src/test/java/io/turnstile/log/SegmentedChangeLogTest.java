@@ -87,10 +87,13 @@ class SegmentedChangeLogTest {
           assertThat(Arrays.equals(batch.getBytes(), chain.get(index++).getBytes())).isTrue();
         }
       } else {
-        int damageIndex = findIndex(log.findDamage().orElseThrow());
-        log.repair(
-            chain.subList(damageIndex, Math.min(chain.size(), damageIndex + 3)),
-            log.createRepairRequest(chain.get(damageIndex).getPreviousCursor(), 0).laterCursors());
+        int damageIndex = findIndex(log.getRepair().findDamage().orElseThrow());
+        log.getRepair()
+            .repair(
+                chain.subList(damageIndex, Math.min(chain.size(), damageIndex + 3)),
+                log.getRepair()
+                    .createRepairRequest(chain.get(damageIndex).getPreviousCursor(), 0)
+                    .laterCursors());
         assertThat(++repairCount).isLessThan(chain.size());
       }
     }
@@ -100,24 +103,26 @@ class SegmentedChangeLogTest {
   @Test
   void verifiesASegmentOnlyAfterItsRepair() {
     createLogWithDamageInSecondEntry(20);
-    assertThat(log.verifySegmentAfter(chain.get(1).getEndCursor().position())).isPresent();
-    assertThat(log.verifySegmentAfter(chain.get(0).getEndCursor().position())).isEmpty();
+    assertThat(log.getRepair().verifySegmentAfter(chain.get(1).getEndCursor().position()))
+        .isPresent();
+    assertThat(log.getRepair().verifySegmentAfter(chain.get(0).getEndCursor().position()))
+        .isEmpty();
 
-    log.repair(chain.subList(1, 2), List.of());
+    log.getRepair().repair(chain.subList(1, 2), List.of());
 
-    assertThat(log.verifySegmentAfter(LogPosition.ZERO).orElseThrow())
+    assertThat(log.getRepair().verifySegmentAfter(LogPosition.ZERO).orElseThrow())
         .isGreaterThan(chain.get(1).getEndCursor().position());
   }
 
   @Test
   void segmentWithKnownDamageHasNoStatus() {
     createLogWithDamageInSecondEntry(20);
-    assertThat(log.verifySegmentAfter(LogPosition.ZERO)).isEmpty();
-    assertThat(log.findSegmentStatusAfter(LogPosition.ZERO)).isEmpty();
+    assertThat(log.getRepair().verifySegmentAfter(LogPosition.ZERO)).isEmpty();
+    assertThat(log.getRepair().findSegmentStatusAfter(LogPosition.ZERO)).isEmpty();
 
-    log.repair(chain.subList(1, 2), List.of());
+    log.getRepair().repair(chain.subList(1, 2), List.of());
 
-    assertThat(log.findSegmentStatusAfter(LogPosition.ZERO)).isPresent();
+    assertThat(log.getRepair().findSegmentStatusAfter(LogPosition.ZERO)).isPresent();
   }
 
   @Test
@@ -125,7 +130,7 @@ class SegmentedChangeLogTest {
     for (int forkIndex = 1; forkIndex <= 3; forkIndex++) {
       createLogWithDamageInSecondEntry(20);
 
-      log.repair(createOtherHistory(forkIndex), List.of());
+      log.getRepair().repair(createOtherHistory(forkIndex), List.of());
 
       assertThat(readAndRepair()).isEqualTo(forkIndex == 1 ? 1 : 0);
     }
@@ -135,7 +140,7 @@ class SegmentedChangeLogTest {
   void repairOfADamagedLengthWritesNoBatchOfAnotherHistory() {
     createLogWithDamageInSecondEntry(0);
 
-    log.repair(createOtherHistory(2), List.of());
+    log.getRepair().repair(createOtherHistory(2), List.of());
 
     assertThat(readAndRepair()).isZero();
   }
@@ -144,7 +149,7 @@ class SegmentedChangeLogTest {
   void repairOfADamagedLengthAtTheForkWritesNoBatchOfAnotherHistory() {
     createLogWithDamageInSecondEntry(0);
 
-    log.repair(createOtherHistory(1), List.of());
+    log.getRepair().repair(createOtherHistory(1), List.of());
 
     assertThat(readAndRepair()).isEqualTo(1);
   }
@@ -157,9 +162,9 @@ class SegmentedChangeLogTest {
       SegmentFile.writeEntries(file, thirdOffset, List.of(chain.get(8)));
     }
 
-    log.repair(chain.subList(1, 12), List.of());
+    log.getRepair().repair(chain.subList(1, 12), List.of());
 
-    assertThat(log.findDamage()).isEmpty();
+    assertThat(log.getRepair().findDamage()).isEmpty();
     assertThat(readAndRepair()).isZero();
   }
 
@@ -168,9 +173,9 @@ class SegmentedChangeLogTest {
     createLogWithDamageInSecondEntry(20);
     overwriteEntries(2, List.of(chain.get(30)));
 
-    log.repair(chain.subList(1, 12), List.of());
+    log.getRepair().repair(chain.subList(1, 12), List.of());
 
-    assertThat(log.findDamage()).isEmpty();
+    assertThat(log.getRepair().findDamage()).isEmpty();
     assertThat(readAndRepair()).isZero();
   }
 
@@ -193,7 +198,7 @@ class SegmentedChangeLogTest {
     createLogWithDamageInSecondEntry(0);
     List<Batch> otherHistory = createOtherHistory(1);
 
-    log.repair(otherHistory, List.of(otherHistory.getLast().getEndCursor()));
+    log.getRepair().repair(otherHistory, List.of(otherHistory.getLast().getEndCursor()));
 
     assertThat(readAndRepair()).isEqualTo(1);
   }
@@ -205,8 +210,12 @@ class SegmentedChangeLogTest {
       peer.reset(chain.getFirst().getEndCursor());
       batches.forEach(batch -> assertThat(peer.append(batch)).isEqualTo(AppendResult.APPENDED));
       ChangeLog.RepairResponse response =
-          peer.readForRepair(log.createRepairRequest(log.findDamage().orElseThrow(), 1));
-      log.repair(((ReadResult.Batches) response.result()).batches(), response.sharedCursors());
+          peer.getRepair()
+              .readForRepair(
+                  log.getRepair()
+                      .createRepairRequest(log.getRepair().findDamage().orElseThrow(), 1));
+      log.getRepair()
+          .repair(((ReadResult.Batches) response.result()).batches(), response.sharedCursors());
     }
   }
 
@@ -218,7 +227,7 @@ class SegmentedChangeLogTest {
 
       assertReadable(2);
       assertDamaged(chain.get(1));
-      assertThat(log.findDamage()).contains(chain.getFirst().getEndCursor());
+      assertThat(log.getRepair().findDamage()).contains(chain.getFirst().getEndCursor());
       assertThat(readAndRepair()).isEqualTo(1);
     }
   }
@@ -235,7 +244,7 @@ class SegmentedChangeLogTest {
         .extracting(Batch::getEndCursor)
         .isEqualTo(chain.subList(2, 5).stream().map(Batch::getEndCursor).toList());
     assertDamaged(chain.get(5));
-    assertThat(log.findDamage()).contains(chain.get(5).getPreviousCursor());
+    assertThat(log.getRepair().findDamage()).contains(chain.get(5).getPreviousCursor());
     assertThat(readAndRepair()).isPositive();
     assertReadable(3);
   }
@@ -261,7 +270,7 @@ class SegmentedChangeLogTest {
 
     assertReadable(15);
     assertDamaged(chain.get(16));
-    assertThat(log.findDamage()).contains(chain.get(16).getPreviousCursor());
+    assertThat(log.getRepair().findDamage()).contains(chain.get(16).getPreviousCursor());
     assertThat(readAndRepair()).isPositive();
     openLog();
     assertThat(readAndRepair()).isZero();
@@ -298,14 +307,14 @@ class SegmentedChangeLogTest {
     createLogWithDamageInSecondEntry(20);
     List.of(5, 6, 7).forEach(this::corruptEntry);
     assertDamaged(chain.get(5));
-    assertThat(log.findDamageEnd()).contains(chain.get(7).getEndCursor().position());
+    assertThat(log.getRepair().findDamageEnd()).contains(chain.get(7).getEndCursor().position());
 
     for (int index : List.of(5, 6, 7, 1)) {
-      assertThat(log.findDamage()).contains(chain.get(index).getPreviousCursor());
-      log.repair(List.of(chain.get(index)), List.of());
+      assertThat(log.getRepair().findDamage()).contains(chain.get(index).getPreviousCursor());
+      log.getRepair().repair(List.of(chain.get(index)), List.of());
     }
 
-    assertThat(log.findDamage()).isEmpty();
+    assertThat(log.getRepair().findDamage()).isEmpty();
     assertThat(readAndRepair()).isZero();
   }
 
@@ -316,12 +325,12 @@ class SegmentedChangeLogTest {
     Path segmentPath = SegmentFile.getPath(DIRECTORY, INITIAL);
     disk.injectErrors(
         (operation, path) -> operation == SimulatedDisk.Operation.READ && path.equals(segmentPath));
-    assertThat(log.isUnreadableAfterRepair(damage)).isFalse();
+    assertThat(log.getRepair().isUnreadableAfterRepair(damage)).isFalse();
 
-    log.repair(chain.subList(1, 2), List.of());
+    log.getRepair().repair(chain.subList(1, 2), List.of());
 
-    assertThat(log.findDamage()).contains(damage);
-    assertThat(log.isUnreadableAfterRepair(damage)).isTrue();
+    assertThat(log.getRepair().findDamage()).contains(damage);
+    assertThat(log.getRepair().isUnreadableAfterRepair(damage)).isTrue();
   }
 
   @Test
@@ -331,9 +340,9 @@ class SegmentedChangeLogTest {
     openLog();
 
     assertDamaged(chain.get(1));
-    log.recheckDamage();
+    log.getRepair().recheckDamage();
 
-    assertThat(log.findDamage()).contains(chain.get(1).getPreviousCursor());
+    assertThat(log.getRepair().findDamage()).contains(chain.get(1).getPreviousCursor());
     assertThat(readAndRepair()).isPositive();
   }
 
@@ -355,7 +364,7 @@ class SegmentedChangeLogTest {
       assertThat(paths.stream().map(disk::readAllBytes))
           .as("seed=%d", seed)
           .containsExactlyElementsOf(expectedContents);
-      assertThat(log.getDamageCount()).isZero();
+      assertThat(log.getRepair().getDamageCount()).isZero();
     }
   }
 
@@ -452,12 +461,12 @@ class SegmentedChangeLogTest {
     createLogWithDamageInSecondEntry(20);
     ChangeLog.Pin pin = log.createPin(LogPosition.ZERO);
 
-    log.discardDamage(LogPosition.MAX);
+    log.getRepair().discardDamage(LogPosition.MAX);
     assertThat(getBounds().start()).isEqualTo(INITIAL);
     assertReadable(0);
 
     pin.moveTo(LogPosition.MAX);
-    log.discardDamage(LogPosition.MAX);
+    log.getRepair().discardDamage(LogPosition.MAX);
     assertThat(log.read(INITIAL, 1)).isInstanceOf(ReadResult.Purged.class);
   }
 
@@ -468,7 +477,7 @@ class SegmentedChangeLogTest {
       LogPosition position = chain.get(2).getPreviousCursor().position();
       var _ = isRevocable ? log.createRevocablePin(position) : log.createPin(position);
 
-      log.discardDamage(LogPosition.MAX);
+      log.getRepair().discardDamage(LogPosition.MAX);
 
       assertReadable(2);
     }
@@ -479,10 +488,10 @@ class SegmentedChangeLogTest {
     createLogWithDamageInSecondEntry(20);
     LogPosition end = SegmentFile.getStart(SegmentFile.listFiles(disk, DIRECTORY).get(1));
 
-    log.discardDamage(end.plus(-1));
+    log.getRepair().discardDamage(end.plus(-1));
     assertReadable(0);
 
-    log.discardDamage(end);
+    log.getRepair().discardDamage(end);
     assertThat(getBounds().start().position()).isEqualTo(end);
   }
 
@@ -490,14 +499,14 @@ class SegmentedChangeLogTest {
   void recheckClearsDamageAndItsMarkOnlyIfTheEntryIsIntact() {
     createLogWithMarkedDamage();
 
-    log.recheckDamage();
-    assertThat(log.findDamage()).isPresent();
+    log.getRepair().recheckDamage();
+    assertThat(log.getRepair().findDamage()).isPresent();
     assertThat(log.getOfferedBounds()).isNotEqualTo(log.getBounds());
 
     // The second inversion restores the byte.
     corruptEntry(1);
-    log.recheckDamage();
-    assertThat(log.findDamage()).isEmpty();
+    log.getRepair().recheckDamage();
+    assertThat(log.getRepair().findDamage()).isEmpty();
     assertThat(log.getOfferedBounds()).contains(getBounds());
   }
 
@@ -508,9 +517,9 @@ class SegmentedChangeLogTest {
     corruptEntry(0);
     assertDamaged(chain.getFirst());
 
-    log.recheckDamage();
+    log.getRepair().recheckDamage();
 
-    assertThat(log.findDamage()).contains(INITIAL);
+    assertThat(log.getRepair().findDamage()).contains(INITIAL);
     assertThat(log.getOfferedBounds()).contains(getBounds());
   }
 
@@ -518,7 +527,7 @@ class SegmentedChangeLogTest {
     createLogWithDamageInSecondEntry(20);
     var _ = log.createPin(getBounds().end().position());
     simulation.runFor(Duration.ofSeconds(10));
-    log.markUnrepairable(chain.getFirst().getEndCursor());
+    log.getRepair().markUnrepairable(chain.getFirst().getEndCursor());
   }
 
   @Test
@@ -563,7 +572,7 @@ class SegmentedChangeLogTest {
     assertReadable(0);
 
     assertThat(disk.getErrorCount()).isOne();
-    assertThat(log.findDamage()).isEmpty();
+    assertThat(log.getRepair().findDamage()).isEmpty();
   }
 
   @Test
@@ -571,7 +580,7 @@ class SegmentedChangeLogTest {
     createLogWithDamageInSecondEntry(20);
     Cursor damage = chain.getFirst().getEndCursor();
     Cursor successor = chain.get(1).getEndCursor();
-    log.markUnrepairable(damage);
+    log.getRepair().markUnrepairable(damage);
     assertThat(log.getOfferedBounds()).as("before the shards open").contains(getBounds());
 
     ChangeLog.Pin pin = log.createPin(damage.position());
@@ -582,14 +591,14 @@ class SegmentedChangeLogTest {
     assertThat(log.getOfferedBounds()).contains(new ChangeLog.Bounds(successor, getBounds().end()));
     assertReadable(0);
 
-    log.repair(chain.subList(1, 2), List.of());
+    log.getRepair().repair(chain.subList(1, 2), List.of());
     assertThat(log.getOfferedBounds()).contains(getBounds());
   }
 
   @Test
   void resetForgetsUnrepairableDamage() {
     createLogWithDamageInSecondEntry(20);
-    log.markUnrepairable(chain.getFirst().getEndCursor());
+    log.getRepair().markUnrepairable(chain.getFirst().getEndCursor());
 
     log.reset(INITIAL);
     appendAll(chain);
@@ -781,7 +790,7 @@ class SegmentedChangeLogTest {
       appendAll(chain.subList(50, 60));
       assertThat(readAndRepair()).as("seed=%d", seed).isPositive();
       assertThat(readAndRepair()).as("seed=%d", seed).isZero();
-      assertThat(log.findDamage()).isEmpty();
+      assertThat(log.getRepair().findDamage()).isEmpty();
     }
   }
 

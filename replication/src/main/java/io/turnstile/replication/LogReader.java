@@ -20,7 +20,7 @@ public final class LogReader {
 
   public static final RpcMethod<ChangeLog.RepairRequest, ChangeLog.RepairResponse> READ_FOR_REPAIR =
       RpcMethod.of(
-          "log.readForRepair",
+          "log.getRepair().readForRepair",
           TrafficClass.BULK,
           ChangeLog.RepairRequest.class,
           ChangeLog.RepairResponse.class);
@@ -39,10 +39,12 @@ public final class LogReader {
         diskReaders,
         request ->
             CompletableFuture.completedFuture(
-                changeLog.readForRepair(
-                    new ChangeLog.RepairRequest(
-                        request.cursor(),
-                        Math.min(request.maxBytes(), MAX_READ_BYTES),
-                        request.laterCursors()))));
+                changeLog
+                    .getRepair()
+                    .readForRepair(
+                        new ChangeLog.RepairRequest(
+                            request.cursor(),
+                            Math.min(request.maxBytes(), MAX_READ_BYTES),
+                            request.laterCursors()))));
   }
 }

@@ -78,7 +78,8 @@ final class LogRepairer {
   }
 
   void runTick() {
-    Optional<Cursor> damage = isRepairing ? Optional.empty() : context.changeLog().findDamage();
+    Optional<Cursor> damage =
+        isRepairing ? Optional.empty() : context.changeLog().getRepair().findDamage();
     if (damage.isPresent()) {
       isRepairing = true;
       List<Member> members =
@@ -106,7 +107,7 @@ final class LogRepairer {
                 .call(
                     member.getPeerAddress(),
                     LogReader.READ_FOR_REPAIR,
-                    context.changeLog().createRepairRequest(cursor, readBytes),
+                    context.changeLog().getRepair().createRepairRequest(cursor, readBytes),
                     READ_TIMEOUT),
             response -> {
               ReadResult result = response.result();
@@ -115,9 +116,9 @@ final class LogRepairer {
                 // The log refuses unconfirmed batches. A lagging peer may confirm them later.
                 modifyLog(
                     cursor,
-                    () -> context.changeLog().repair(batches, response.sharedCursors()),
+                    () -> context.changeLog().getRepair().repair(batches, response.sharedCursors()),
                     () -> {
-                      if (context.changeLog().isUnreadableAfterRepair(cursor)) {
+                      if (context.changeLog().getRepair().isUnreadableAfterRepair(cursor)) {
                         finishRound(cursor, /* isUnrepairable= */ true);
                       } else {
                         askNext(cursor, members, isPurgedOnPeer);
@@ -153,8 +154,8 @@ final class LogRepairer {
         .diskReaders()
         .execute(
             () -> {
-              context.changeLog().recheckDamage();
-              boolean isDamaged = context.changeLog().findDamage().isPresent();
+              context.changeLog().getRepair().recheckDamage();
+              boolean isDamaged = context.changeLog().getRepair().findDamage().isPresent();
               context.eventLoop().execute(isDamaged ? onDamaged : this::startNextRepair);
             });
   }
@@ -169,13 +170,13 @@ final class LogRepairer {
       onUnchanged.run();
       return;
     }
-    log.findDamageEnd().ifPresent(copies::handleUnrepairableDamage);
+    log.getRepair().findDamageEnd().ifPresent(copies::handleUnrepairableDamage);
     Consumer<LogPosition> discard =
         peerPosition -> {
-          log.recheckDamage();
-          if (log.findDamage().equals(Optional.of(cursor))
+          log.getRepair().recheckDamage();
+          if (log.getRepair().findDamage().equals(Optional.of(cursor))
               && log.getRecoveryCount() == recoveryCount) {
-            log.discardDamage(peerPosition);
+            log.getRepair().discardDamage(peerPosition);
           }
         };
     context
@@ -197,10 +198,11 @@ final class LogRepairer {
         .execute(
             () -> {
               try {
-                if (context.changeLog().findDamage().equals(Optional.of(cursor))) {
+                if (context.changeLog().getRepair().findDamage().equals(Optional.of(cursor))) {
                   modification.run();
                 }
-                boolean isUnchanged = context.changeLog().findDamage().equals(Optional.of(cursor));
+                boolean isUnchanged =
+                    context.changeLog().getRepair().findDamage().equals(Optional.of(cursor));
                 context.eventLoop().execute(isUnchanged ? onUnchanged : this::startNextRepair);
               } catch (UncheckedIOException e) {
                 logger.warn(
@@ -238,7 +240,7 @@ final class LogRepairer {
     Duration timeout =
         context.changeLog().isStartRevocablyPinned() ? PIN_REVOCATION_TIMEOUT : REPAIR_TIMEOUT;
     if (isStartArchived && hasLasted(period, timeout)) {
-      context.changeLog().markUnrepairable(cursor);
+      context.changeLog().getRepair().markUnrepairable(cursor);
       boolean isPinned =
           context
               .changeLog()

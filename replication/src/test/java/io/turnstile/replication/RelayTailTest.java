@@ -223,7 +223,7 @@ class RelayTailTest {
     Files.write(segment, damaged);
     Cursor start = Cursor.createInitial(TestCluster.CLUSTER_ID);
     assertThat(node.log.read(start, 1)).isInstanceOf(ChangeLog.ReadResult.Damaged.class);
-    waitUntil("the damage is repaired", () -> node.log.findDamage().isEmpty());
+    waitUntil("the damage is repaired", () -> node.log.getRepair().findDamage().isEmpty());
     assertThat(segment).hasBinaryContent(original);
   }
 
@@ -245,7 +245,7 @@ class RelayTailTest {
     Cursor start = Cursor.createInitial(TestCluster.CLUSTER_ID);
     waitUntil(
         "the damaged range is readable",
-        () -> canReadAll(node.log, start) && node.log.findDamage().isEmpty());
+        () -> canReadAll(node.log, start) && node.log.getRepair().findDamage().isEmpty());
     assertThat(segment).hasBinaryContent(original);
   }
 
@@ -277,7 +277,9 @@ class RelayTailTest {
     long roundCount = node.repairRoundCount.get();
     waitUntil(
         "three more repair rounds have run",
-        () -> node.log.findDamage().isEmpty() || node.repairRoundCount.get() >= roundCount + 3);
+        () ->
+            node.log.getRepair().findDamage().isEmpty()
+                || node.repairRoundCount.get() >= roundCount + 3);
 
     assertThat(node.log.getLastBounds().start()).isEqualTo(start);
   }

@@ -9,6 +9,7 @@ import io.turnstile.log.Cursor;
 import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogRecord;
+import io.turnstile.log.LogRepair;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.Mutation;
@@ -40,6 +41,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Nodes with real change logs and sockets. The test commits batches in place of consensus. */
 final class TestCluster implements AutoCloseable {
@@ -137,23 +139,42 @@ final class TestCluster implements AutoCloseable {
      * Returns the log, except that it has no bounds in the calls that {@link #hasBounds} selects.
      */
     private ChangeLog createTailLog() {
-      return (ChangeLog)
-          Proxy.newProxyInstance(
-              ChangeLog.class.getClassLoader(),
-              new Class<?>[] {ChangeLog.class},
-              (_, method, arguments) -> {
-                if (method.getName().equals("getBounds") && !hasBounds.getAsBoolean()) {
-                  return Optional.empty();
-                }
-                if (method.getName().equals("recheckDamage")) {
+      LogRepair repair =
+          createProxy(
+              LogRepair.class,
+              log.getRepair(),
+              methodName -> {
+                if (methodName.equals("recheckDamage")) {
                   repairRoundCount.incrementAndGet();
                 }
+                return null;
+              });
+      return createProxy(
+          ChangeLog.class,
+          log,
+          methodName ->
+              switch (methodName) {
+                case "getBounds" -> hasBounds.getAsBoolean() ? null : Optional.empty();
+                case "getRepair" -> repair;
+                default -> null;
+              });
+    }
+
+    /** Calls {@code target} unless {@code interceptor} returns a result for the method's name. */
+    private static <T> T createProxy(
+        Class<T> type, T target, Function<String, @Nullable Object> interceptor) {
+      return type.cast(
+          Proxy.newProxyInstance(
+              type.getClassLoader(),
+              new Class<?>[] {type},
+              (_, method, arguments) -> {
+                Object result = interceptor.apply(method.getName());
                 try {
-                  return method.invoke(log, arguments);
+                  return result != null ? result : method.invoke(target, arguments);
                 } catch (InvocationTargetException e) {
                   throw e.getCause();
                 }
-              });
+              }));
     }
 
     /** Stands for shards that apply each log at once. */

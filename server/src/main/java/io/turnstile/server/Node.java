@@ -131,8 +131,8 @@ public final class Node {
             network,
             archives::getRetainedLog,
             core.getChangeLog()::getRecoveryCount,
-            core.getChangeLog()::verifySegmentAfter,
-            core.getChangeLog()::findSegmentStatusAfter);
+            core.getChangeLog().getRepair()::verifySegmentAfter,
+            core.getChangeLog().getRepair()::findSegmentStatusAfter);
   }
 
   /**

@@ -188,14 +188,15 @@ final class DamageDiscardTest {
     List<Cursor> starts = nodes.stream().map(DamageDiscardTest::getLogStart).toList();
     simulation.runFor(READ_ERROR_DURATION);
     assertThat(nodes).extracting(DamageDiscardTest::getLogStart).isEqualTo(starts);
-    assertThat(nodes).anyMatch(node -> getLog(node).findDamage().isPresent());
+    assertThat(nodes).anyMatch(node -> getLog(node).getRepair().findDamage().isPresent());
 
     nodes.forEach(node -> node.getDisk().clearErrors());
 
     simulation.runUntil(
         () ->
             cluster.getNodes().stream()
-                .allMatch(node -> node.isServing() && getLog(node).findDamage().isEmpty()),
+                .allMatch(
+                    node -> node.isServing() && getLog(node).getRepair().findDamage().isEmpty()),
         TIMEOUT);
     assertThat(nodes).extracting(DamageDiscardTest::getLogStart).isEqualTo(starts);
     for (SimulatedNode node : cluster.getNodes()) {

@@ -142,7 +142,7 @@ final class DamagedBacklogTest {
     returning.startProcess();
     boolean isServing = simulation.pollUntil(returning::isServing, Duration.ofMinutes(1));
 
-    assertThat(log.findDamage()).isPresent();
+    assertThat(log.getRepair().findDamage()).isPresent();
     assertThat(isServing).isTrue();
     returning.checkContents();
     stopped.startProcess();

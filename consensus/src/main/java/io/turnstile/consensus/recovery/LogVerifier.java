@@ -161,7 +161,7 @@ public final class LogVerifier {
 
     /** Asks each peer at most once for each damaged batch. */
     private void repairAndReadFrom(Cursor cursor) {
-      Cursor damage = log.findDamage().orElse(cursor);
+      Cursor damage = log.getRepair().findDamage().orElse(cursor);
       int peerIndex = attemptCountsByDamage.merge(damage, 1, Integer::sum) - 1;
       if (peerIndex >= request.peers().size()) {
         // Apply starts at the lowest cursor, so the damage also blocks the shards after it.
@@ -177,7 +177,7 @@ public final class LogVerifier {
               .call(
                   peer.peerAddress(),
                   LogReader.READ_FOR_REPAIR,
-                  log.createRepairRequest(damage, REPAIR_BYTES),
+                  log.getRepair().createRepairRequest(damage, REPAIR_BYTES),
                   REPAIR_TIMEOUT)
               .whenComplete(
                   (response, _) ->
@@ -186,7 +186,7 @@ public final class LogVerifier {
                             if (response != null
                                 && response.result()
                                     instanceof ReadResult.Batches(List<Batch> batches)) {
-                              log.repair(batches, response.sharedCursors());
+                              log.getRepair().repair(batches, response.sharedCursors());
                             }
                             readFrom(cursor);
                           }));

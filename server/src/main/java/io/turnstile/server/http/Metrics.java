@@ -252,7 +252,7 @@ final class Metrics {
     addCounter(
         "storage_damage_reports",
         "Damaged files and lost shards that this node has found.",
-        core.getStore().getDamageCount() + core.getChangeLog().getDamageCount());
+        core.getStore().getDamageCount() + core.getChangeLog().getRepair().getDamageCount());
   }
 
   private void addErrorCounts() {
