@@ -20,7 +20,7 @@ public final class LogReader {
 
   public static final RpcMethod<ChangeLog.RepairRequest, ChangeLog.RepairResponse> READ_FOR_REPAIR =
       RpcMethod.of(
-          "log.getRepair().readForRepair",
+          "log.readForRepair",
           TrafficClass.BULK,
           ChangeLog.RepairRequest.class,
           ChangeLog.RepairResponse.class);
