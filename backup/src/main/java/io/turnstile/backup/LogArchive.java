@@ -54,7 +54,7 @@ public record LogArchive(Disk disk, Path directory) {
       // The disk keeps what it reads first, and a manifest must not be newer than its listing.
       Stream.concat(Stream.of(directory), archive.listPartDirectories().stream())
           .filter(LogArchive::isArchivePart)
-          .forEach(path -> new LogInspector(archive.disk, path).findMark());
+          .forEach(path -> new LogInspector(archive.disk, path).findSyncMark());
     }
     Release.CURRENT.checkReads(
         optionName + " " + location, new VersionMarker(archive.disk, directory).readVersion());
@@ -381,7 +381,8 @@ public record LogArchive(Disk disk, Path directory) {
     // The last part needs the segment of its sync mark, and the earlier parts must reach back to
     // it.
     LogPosition limit =
-        LogPosition.min(backup.position(), parts.getLast().findMark().orElse(backup.position()));
+        LogPosition.min(
+            backup.position(), parts.getLast().findSyncMark().orElse(backup.position()));
     List<LogInspector> obsoleteParts = new ArrayList<>();
     for (LogInspector part : parts.subList(0, parts.size() - 1)) {
       if (getStart(part).isBefore(backup.position()) && !containsBackup(part, backup)) {

@@ -339,7 +339,7 @@ final class ArchiveTest {
     for (int index = 0; index < 3; index++) {
       executeSql(node, "CREATE TABLE table" + index + " (id int)");
       archiveOnce("archive").assertSuccess();
-      ends.add(inspector.findMark().orElseThrow());
+      ends.add(inspector.findSyncMark().orElseThrow());
       offsets.add(Math.toIntExact(Files.size(firstSegment)));
     }
     // Splits the segment into three, and rebuilds the manifest.

@@ -48,7 +48,7 @@ public record LogInspector(Disk disk, Path directory) {
   }
 
   /** Returns the sync mark, or empty if the manifest is absent or damaged. */
-  public Optional<LogPosition> findMark() {
+  public Optional<LogPosition> findSyncMark() {
     return findCommitPoint().map(point -> point.cursor().position());
   }
 
@@ -133,7 +133,7 @@ public record LogInspector(Disk disk, Path directory) {
       segments.add(segment);
     }
     LogPosition end = segments.getLast().end().position();
-    if (findMark().filter(end::isBefore).isPresent()) {
+    if (findSyncMark().filter(end::isBefore).isPresent()) {
       throw createDamageError(end);
     }
     try (DiskFile file = disk.openForWriting(SegmentFile.getPath(directory, starts.getLast()))) {
@@ -144,13 +144,13 @@ public record LogInspector(Disk disk, Path directory) {
   }
 
   private boolean visitRange(
-      LogPosition from, LogPosition to, boolean shouldPassMark, Predicate<Batch> visitor) {
-    Optional<LogPosition> mark = findMark();
+      LogPosition from, LogPosition to, boolean shouldPassSyncMark, Predicate<Batch> visitor) {
+    Optional<LogPosition> mark = findSyncMark();
     List<LogPosition> starts = listSegmentStarts();
     if (starts.isEmpty()) {
       return true;
     }
-    LogPosition end = shouldPassMark ? to : LogPosition.min(to, mark.orElse(to));
+    LogPosition end = shouldPassSyncMark ? to : LogPosition.min(to, mark.orElse(to));
     LogPosition position =
         starts.reversed().stream().filter(from::isAfter).findFirst().orElse(starts.getFirst());
     Cursor cursor = null;

@@ -73,7 +73,7 @@ final class LogRecovery {
     loadManifest();
     if (!segments.isEmpty()) {
       dropPurgedPrefix();
-      scanBeyondMark();
+      scanBeyondSyncMark();
     }
     List<Segment> committedSegments =
         segments.isEmpty() ? List.of() : Segment.listThrough(segments, boundaries.getFirst());
@@ -141,7 +141,7 @@ final class LogRecovery {
     }
   }
 
-  private void scanBeyondMark() {
+  private void scanBeyondSyncMark() {
     boundaries.add(segments.getLast());
     while (true) {
       Segment segment = scanSegment(segments.removeLast());
@@ -290,7 +290,7 @@ final class LogRecovery {
         .filter(path -> !retained.contains(path))
         .forEach(disk::deleteRecursively);
     disk.listDirectory(directory, COPY_NAME_PATTERN).forEach(disk::deleteRecursively);
-    disk.deleteRecursively(SegmentFile.getSparePath(directory));
+    disk.deleteRecursively(SegmentFile.getRecycledPath(directory));
     disk.syncDirectory(directory);
   }
 

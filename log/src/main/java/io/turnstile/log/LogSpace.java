@@ -105,7 +105,7 @@ final class LogSpace {
       freeBytes = disk.getFreeBytes(directory);
       boolean isDiskLow = freeBytes < minFreeBytes;
       if (isDiskLow) {
-        writer.deleteSpareFile();
+        writer.deleteRecycledFile();
       }
       if (!retention.canPurgeOldest(
           writer.getSegments(),

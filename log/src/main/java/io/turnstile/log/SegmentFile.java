@@ -163,7 +163,7 @@ final class SegmentFile {
   }
 
   /** Returns the path of a purged segment's file that waits to be overwritten. */
-  static Path getSparePath(Path directory) {
+  static Path getRecycledPath(Path directory) {
     return directory.resolve("spare");
   }
 

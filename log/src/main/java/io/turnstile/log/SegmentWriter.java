@@ -60,7 +60,7 @@ final class SegmentWriter {
   private boolean isFileDirty;
   private boolean isDirectoryDirty;
   private boolean shouldRecycle;
-  private volatile boolean hasSpareFile;
+  private volatile boolean hasRecycledFile;
 
   /** See {@link LogRecovery.Result}. */
   private Optional<Runnable> pendingRewrite = Optional.empty();
@@ -96,7 +96,7 @@ final class SegmentWriter {
     unindexedEntries.clear();
     isDirectoryDirty = false;
     reader.forgetBefore(LogPosition.MAX);
-    deleteSpareFile();
+    deleteRecycledFile();
   }
 
   /** Must precede the first write. */
@@ -227,13 +227,13 @@ final class SegmentWriter {
     synchronized (this) {
       oldest = segments.getFirst();
       segments = List.copyOf(segments.subList(1, segments.size()));
-      isRecycled = shouldRecycle && !hasSpareFile && !isDiskLow;
+      isRecycled = shouldRecycle && !hasRecycledFile && !isDiskLow;
       shouldRecycle = false;
     }
     reader.forgetBefore(oldest.end().position());
     isRecycled = isRecycled && disk.exists(getPath(oldest));
     if (isRecycled) {
-      disk.rename(getPath(oldest), SegmentFile.getSparePath(directory));
+      disk.rename(getPath(oldest), SegmentFile.getRecycledPath(directory));
     } else {
       disk.deleteRecursively(getPath(oldest));
     }
@@ -241,14 +241,14 @@ final class SegmentWriter {
     // Otherwise a later deletion could survive power loss without this one, and look like damage.
     syncDirectory();
     if (isRecycled) {
-      hasSpareFile = true;
+      hasRecycledFile = true;
     }
   }
 
-  synchronized void deleteSpareFile() {
-    if (hasSpareFile) {
-      hasSpareFile = false;
-      disk.deleteRecursively(SegmentFile.getSparePath(directory));
+  synchronized void deleteRecycledFile() {
+    if (hasRecycledFile) {
+      hasRecycledFile = false;
+      disk.deleteRecursively(SegmentFile.getRecycledPath(directory));
     }
   }
 
@@ -331,9 +331,9 @@ final class SegmentWriter {
     if (file == null) {
       Path path = getPath(segments.getLast());
       isDirectoryDirty = true;
-      if (hasSpareFile && segments.getLast().sizeBytes() == 0) {
-        hasSpareFile = false;
-        disk.rename(SegmentFile.getSparePath(directory), path);
+      if (hasRecycledFile && segments.getLast().sizeBytes() == 0) {
+        hasRecycledFile = false;
+        disk.rename(SegmentFile.getRecycledPath(directory), path);
       }
       file = disk.openForWriting(path);
       fileSizeBytes = file.getSizeBytes();

@@ -159,10 +159,10 @@ final class ConsensusLogTest {
         .isEqualTo(4_000);
     int recycledCount = 0;
     for (int i = 1; i < 300; i++) {
-      boolean hadSpareFile = disk.exists(SegmentFile.getSparePath(DIRECTORY));
+      boolean hadSpareFile = disk.exists(SegmentFile.getRecycledPath(DIRECTORY));
       appendAfter(i, 1);
       log.flush();
-      recycledCount += hadSpareFile && !disk.exists(SegmentFile.getSparePath(DIRECTORY)) ? 1 : 0;
+      recycledCount += hadSpareFile && !disk.exists(SegmentFile.getRecycledPath(DIRECTORY)) ? 1 : 0;
       log.commit(getCursor(i).position());
       simulation.runFor(Duration.ofMillis(500));
     }

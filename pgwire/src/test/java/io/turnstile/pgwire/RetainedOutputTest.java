@@ -7,7 +7,7 @@ import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.TestTransactionManager;
 import io.turnstile.sql.access.FileRole;
 import io.turnstile.sql.access.Identity;
-import io.turnstile.sql.session.ClientConnection;
+import io.turnstile.sql.session.SessionConnection;
 import io.turnstile.sql.session.SessionFactory;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -133,7 +133,7 @@ final class RetainedOutputTest {
             budget,
             () -> {},
             () -> {},
-            (ClientConnection client) ->
+            (SessionConnection client) ->
                 sessions.openSession(
                     new Identity.FileLogin("turnstile", FileRole.ADMIN), Map.of(), client));
 

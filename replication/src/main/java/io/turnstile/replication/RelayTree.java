@@ -116,30 +116,30 @@ final class RelayTree {
   }
 
   private void addJoinerAncestors(List<Member> roots, List<Member> serving, List<Member> joiners) {
-    List<Member> localFeeders = selectFeeders(selectLocal(roots), selectLocal(serving));
-    if (localFeeders.isEmpty()) {
+    List<Member> localUpstreamNodes = selectUpstreamNodes(selectLocal(roots), selectLocal(serving));
+    if (localUpstreamNodes.isEmpty()) {
       addAncestorsThroughHead(
-          selectFeeders(roots, serving),
+          selectUpstreamNodes(roots, serving),
           listHeads(joiners, Stream.concat(roots.stream(), serving.stream()).toList()),
           selectLocal(joiners));
       addAlternatives(serving);
     } else {
-      addAncestors(localFeeders, FIRST_JOINER_LEVEL_WIDTH, 0, selectLocal(joiners));
+      addAncestors(localUpstreamNodes, FIRST_JOINER_LEVEL_WIDTH, 0, selectLocal(joiners));
       addAlternatives(selectLocal(serving));
     }
   }
 
   /** The newest serving nodes are leaves, so they have upload capacity to spare. */
-  private static List<Member> selectFeeders(List<Member> roots, List<Member> serving) {
+  private static List<Member> selectUpstreamNodes(List<Member> roots, List<Member> serving) {
     return serving.isEmpty()
         ? roots
         : serving.subList(Math.max(0, serving.size() - FIRST_JOINER_LEVEL_WIDTH), serving.size());
   }
 
-  /** Returns the first of {@code nodes} in each zone that has none of {@code feeders}. */
-  private static List<Member> listHeads(List<Member> nodes, List<Member> feeders) {
+  /** Returns the first of {@code nodes} in each zone that has none of {@code upstreamNodes}. */
+  private static List<Member> listHeads(List<Member> nodes, List<Member> upstreamNodes) {
     Set<String> fedZones =
-        feeders.stream().map(Member::getZone).collect(Collectors.toCollection(HashSet::new));
+        upstreamNodes.stream().map(Member::getZone).collect(Collectors.toCollection(HashSet::new));
     return nodes.stream().filter(member -> fedZones.add(member.getZone())).toList();
   }
 
@@ -160,10 +160,10 @@ final class RelayTree {
   /**
    * Arranges {@code nodes} in levels below {@code top}, and adds this node's parent and
    * alternatives. The nodes of {@code top} can be in the commit quorum, so none of them has more
-   * than {@code topSpareChildCount} children above their mean.
+   * than {@code topExtraChildCount} children above their mean.
    */
   private void addAncestors(
-      List<Member> top, int firstLevelWidth, int topSpareChildCount, List<Member> nodes) {
+      List<Member> top, int firstLevelWidth, int topExtraChildCount, List<Member> nodes) {
     int index = 0;
     while (index < nodes.size() && nodes.get(index).nodeId() != nodeId) {
       index++;
@@ -178,7 +178,7 @@ final class RelayTree {
     if (!parents.isEmpty()) {
       IntUnaryOperator getMaxChildCount =
           levelStart == 0
-              ? siblingCount -> Math.ceilDiv(siblingCount, top.size()) + topSpareChildCount
+              ? siblingCount -> Math.ceilDiv(siblingCount, top.size()) + topExtraChildCount
               : _ -> levelGrowth + 1;
       preferred.add(assignParent(parents, earlierSiblings, getMaxChildCount));
     }

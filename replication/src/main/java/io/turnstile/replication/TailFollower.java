@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * when its upstream node fails, is silent, lags, delivers late or sends a backlog too slowly, and
  * returns to its parent in the relay tree once that is current.
  */
-final class TailFollower implements Subscription.Listener {
+final class TailFollower implements TailSubscription.Listener {
   private static final Logger logger = LoggerFactory.getLogger(TailFollower.class);
   private static final int RETURN_INTERVAL_TICKS = 10;
   private static final int MAX_RETRY_TICKS = 10;
@@ -63,7 +63,7 @@ final class TailFollower implements Subscription.Listener {
   private boolean isUpstreamTooSlow;
 
   private @Nullable UpstreamSearch search;
-  private volatile @Nullable Subscription subscription;
+  private volatile @Nullable TailSubscription subscription;
   private volatile long subscriptionCount;
   private LogPosition upstreamEnd = LogPosition.ZERO;
   private LogPosition consensusPositionAtSubscription = LogPosition.ZERO;
@@ -88,7 +88,7 @@ final class TailFollower implements Subscription.Listener {
 
   /** Thread-safe. */
   OptionalInt getUpstreamNodeId() {
-    Subscription current = subscription;
+    TailSubscription current = subscription;
     return current == null ? OptionalInt.empty() : OptionalInt.of(current.getUpstream().nodeId());
   }
 
@@ -143,7 +143,7 @@ final class TailFollower implements Subscription.Listener {
     silentTickCount = 0;
     upstreamEnd = upstreamEndCursor.position();
     appender.raiseKnownCommittedPosition(knownCommittedPosition, recoveryCount);
-    Subscription current = Objects.requireNonNull(subscription);
+    TailSubscription current = Objects.requireNonNull(subscription);
     if (current.isForBacklog() != hasBacklog()) {
       subscribe(current.getUpstream());
     } else if (!isVoter && upstreamEnd.isBefore(getEnd().position())) {
@@ -207,7 +207,7 @@ final class TailFollower implements Subscription.Listener {
   }
 
   private void superviseSubscription() {
-    Subscription current = subscription;
+    TailSubscription current = subscription;
     if (current != null) {
       current.setCoalescing(!isServing && !isVoter);
     }
@@ -239,7 +239,7 @@ final class TailFollower implements Subscription.Listener {
     }
   }
 
-  private void searchBetterUpstream(Subscription current) {
+  private void searchBetterUpstream(TailSubscription current) {
     int index = findCandidateIndex(candidates.preferred(), current);
     if (index < 0 && findCandidateIndex(candidates.others(), current) < 0) {
       // It has stopped serving or has been removed, so any candidate is better.
@@ -278,7 +278,7 @@ final class TailFollower implements Subscription.Listener {
         });
   }
 
-  private static int findCandidateIndex(List<Member> members, Subscription current) {
+  private static int findCandidateIndex(List<Member> members, TailSubscription current) {
     return members.stream().map(Member::nodeId).toList().indexOf(current.getUpstream().nodeId());
   }
 
@@ -351,7 +351,7 @@ final class TailFollower implements Subscription.Listener {
     logger.info(
         "Taking the tail from nodeId={} after position={}", upstream.nodeId(), cursor.position());
     var started =
-        new Subscription(
+        new TailSubscription(
             context.network(),
             context.eventLoop(),
             upstream,
@@ -373,7 +373,7 @@ final class TailFollower implements Subscription.Listener {
   }
 
   private void closeSubscription() {
-    Subscription current = subscription;
+    TailSubscription current = subscription;
     if (current != null) {
       current.close();
       subscription = null;
@@ -384,7 +384,7 @@ final class TailFollower implements Subscription.Listener {
    * An upstream node with a shorter log cannot check this node's cursor, so this node checks its.
    */
   private void checkDivergence(Cursor upstreamEndCursor) {
-    Subscription checked = subscription;
+    TailSubscription checked = subscription;
     if (checked == null || isCheckingDivergence) {
       return;
     }

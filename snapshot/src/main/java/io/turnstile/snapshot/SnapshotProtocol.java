@@ -102,9 +102,10 @@ public final class SnapshotProtocol {
   /**
    * Consecutive chunks, and the joiner or source from which to fetch them.
    *
-   * @param isSeed whether other joiners wait to fetch them from this receiver
+   * @param isInitialTransfer whether other joiners wait to fetch them from this receiver
    */
-  public record GrantedRun(int firstChunkIndex, int chunkCount, int holderNodeId, boolean isSeed) {
+  public record GrantedRun(
+      int firstChunkIndex, int chunkCount, int holderNodeId, boolean isInitialTransfer) {
     /** Returns the exclusive end of the run. */
     public int getEndIndex() {
       return firstChunkIndex + chunkCount;

@@ -203,7 +203,7 @@ final class DataStatement implements SqlStatement {
       if (isSkipping) {
         context.await(transaction.moveToCurrentSnapshot());
       }
-      return StatementRepeater.runStatement(
+      return StatementRetryLoop.runStatement(
           transaction,
           context,
           isReadOnly(),

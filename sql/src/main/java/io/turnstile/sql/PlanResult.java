@@ -105,7 +105,7 @@ final class PlanResult implements StatementResult {
     }
     if (effects.contains(Parser.Effect.SEQUENCE) && !effects.contains(Parser.Effect.WRITE)) {
       // No commit may follow to show that another session's setval has replaced the counter.
-      StatementRepeater.checkCatalogIsCurrent(frame.getTransaction(), frame.getContext());
+      StatementRetryLoop.checkCatalogIsCurrent(frame.getTransaction(), frame.getContext());
     }
   }
 

@@ -105,7 +105,7 @@ final class SchemaChangeStatement implements SqlStatement {
       ExecutionContext context,
       long firstRowCount) {
     transaction.startStatement(getStatementId());
-    return StatementRepeater.runStatement(
+    return StatementRetryLoop.runStatement(
         transaction,
         context,
         false,

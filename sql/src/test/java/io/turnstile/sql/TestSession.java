@@ -4,10 +4,10 @@ import io.turnstile.sql.access.FileRole;
 import io.turnstile.sql.access.Identity;
 import io.turnstile.sql.activity.SingleNode;
 import io.turnstile.sql.advisory.LeaseMonitor;
-import io.turnstile.sql.session.ClientConnection;
 import io.turnstile.sql.session.Portal;
 import io.turnstile.sql.session.PreparedCommand;
 import io.turnstile.sql.session.Session;
+import io.turnstile.sql.session.SessionConnection;
 import io.turnstile.sql.session.SessionFactory;
 import io.turnstile.sql.session.SessionRegistry;
 import java.net.InetAddress;
@@ -19,7 +19,7 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /** A real session on the engine of a {@link TestDatabase}, driven as a simple query drives it. */
-final class TestSession implements ClientConnection, AutoCloseable {
+final class TestSession implements SessionConnection, AutoCloseable {
   private final SessionRegistry registry = new SessionRegistry(new SingleNode());
   private final SessionFactory factory;
   private final Session session;

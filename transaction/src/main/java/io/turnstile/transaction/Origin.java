@@ -24,7 +24,7 @@ import io.turnstile.transaction.readindex.ReadIndexRouting;
 import io.turnstile.transaction.snapshot.OwnCommits;
 import io.turnstile.transaction.snapshot.ReadGate;
 import io.turnstile.transaction.snapshot.Snapshot;
-import io.turnstile.transaction.snapshot.SnapshotSource;
+import io.turnstile.transaction.snapshot.SnapshotProvider;
 import io.turnstile.transaction.staging.Stage;
 import io.turnstile.transaction.staging.StageService;
 import io.turnstile.transaction.staging.SystemCommits;
@@ -146,7 +146,7 @@ public final class Origin implements TransactionManager {
     long term = context.membershipView().getMembership().orElseThrow().term();
     startServices(
         client,
-        new SnapshotSource(
+        new SnapshotProvider(
             gate,
             owner.nodeId(),
             Terms.getRecoveryCount(term),
@@ -263,7 +263,7 @@ public final class Origin implements TransactionManager {
       ClientHistory history,
       Freshness freshness,
       List<OwnCommits.Commit> ownCommits) {
-    SnapshotSource snapshots = current.snapshots();
+    SnapshotProvider snapshots = current.snapshots();
     CompletableFuture<Snapshot> view =
         switch (freshness) {
           case Freshness.Fixed fixed ->
@@ -333,7 +333,7 @@ public final class Origin implements TransactionManager {
         : requestReadIndex();
   }
 
-  private void startServices(CommitClient client, SnapshotSource snapshots, Stage.Owner owner) {
+  private void startServices(CommitClient client, SnapshotProvider snapshots, Stage.Owner owner) {
     var commits =
         new SystemCommits(
             snapshots,
@@ -360,7 +360,7 @@ public final class Origin implements TransactionManager {
       var historyReached = new CompletableFuture<Void>();
       startServices(
           previous.client(),
-          new SnapshotSource(gate, owner.nodeId(), recoveryCount, historyReached),
+          new SnapshotProvider(gate, owner.nodeId(), recoveryCount, historyReached),
           owner);
       waitForHistory(recoveryCount, historyReached);
     }
@@ -382,7 +382,7 @@ public final class Origin implements TransactionManager {
     }
   }
 
-  private RemoteTransaction createRemoteTransaction(SnapshotSource snapshots, String userName) {
+  private RemoteTransaction createRemoteTransaction(SnapshotProvider snapshots, String userName) {
     long transactionId =
         lastHybridMicros.accumulateAndGet(
             environment.getClock().getEpochMicros(), (last, now) -> Math.max(last + 1, now));

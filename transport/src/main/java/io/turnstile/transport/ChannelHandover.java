@@ -19,7 +19,7 @@ final class ChannelHandover implements FrameDecoder.Listener {
   }
 
   @Override
-  public void onFrame(Frame frame, ByteBuf body) {
+  public void onFrame(FrameHeader frame, ByteBuf body) {
     if (!hasReceivedFrame) {
       hasReceivedFrame = true;
       onFirstFrame.run();

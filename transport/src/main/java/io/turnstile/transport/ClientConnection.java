@@ -56,9 +56,9 @@ final class ClientConnection {
     boolean isEnded;
 
     @Override
-    public void onFrame(Frame frame, ByteBuf body) {
+    public void onFrame(FrameHeader frame, ByteBuf body) {
       OutgoingCall<?> call =
-          frame.type() == Frame.Type.PONG ? null : sentCalls.remove(frame.callId());
+          frame.type() == FrameHeader.Type.PONG ? null : sentCalls.remove(frame.callId());
       if (call != null) {
         cancelTimer(call);
         call.complete(address, frame, body);
@@ -193,7 +193,8 @@ final class ClientConnection {
       if (boundClusterId != null && !boundClusterId.equals(current.announcedClusterId)) {
         current.announcedClusterId = boundClusterId;
         frameWriter.write(
-            Frame.encode(Frame.Type.CLUSTER, 0, 0, Frame.CLUSTER_CODEC, boundClusterId));
+            FrameHeader.encode(
+                FrameHeader.Type.CLUSTER, 0, 0, FrameHeader.CLUSTER_CODEC, boundClusterId));
         continue;
       }
       OutgoingCall<?> call = unsentCalls.getFirst();
@@ -233,7 +234,7 @@ final class ClientConnection {
     }
     current.isPingPending = true;
     long readCount = current.readCount;
-    frameWriter.sendSignal(Frame.Type.PING);
+    frameWriter.sendSignal(FrameHeader.Type.PING);
     scheduleTask(
         PING_TIMEOUT,
         () -> {

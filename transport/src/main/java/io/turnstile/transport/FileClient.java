@@ -136,10 +136,13 @@ final class FileClient implements FileTransferResources.Connection {
     UUID boundClusterId = clusterId.get();
     if (boundClusterId != null && !boundClusterId.equals(announcedClusterId)) {
       announcedClusterId = boundClusterId;
-      Frame.append(
-          unsentRequests, Frame.Type.CLUSTER, 0, Frame.CLUSTER_CODEC.encode(boundClusterId));
+      FrameHeader.append(
+          unsentRequests,
+          FrameHeader.Type.CLUSTER,
+          0,
+          FrameHeader.CLUSTER_CODEC.encode(boundClusterId));
     }
-    Frame.append(unsentRequests, Frame.Type.REQUEST, method.name().hashCode(), body);
+    FrameHeader.append(unsentRequests, FrameHeader.Type.REQUEST, method.name().hashCode(), body);
     lastUseNanos = System.nanoTime();
     var fetch = new Fetch(method.name(), timeout, lastUseNanos, new CompletableFuture<>());
     fetches.add(fetch);
@@ -215,7 +218,7 @@ final class FileClient implements FileTransferResources.Connection {
       channel = dialed;
     }
     var _ = dialed.closeFuture().addListener(_ -> abort("the connection closed"));
-    new FrameWriter(dialed).sendSignal(Frame.Type.PING);
+    new FrameWriter(dialed).sendSignal(FrameHeader.Type.PING);
   }
 
   private void startReceiving(Channel dialed) {
@@ -268,9 +271,9 @@ final class FileClient implements FileTransferResources.Connection {
     String reason = "the receiving thread failed";
     try {
       while (true) {
-        Frame frame = input.readHeader();
+        FrameHeader frame = input.readHeader();
         Fetch fetch = getAwaitedFetch();
-        if (frame.type() == Frame.Type.BULK_DATA) {
+        if (frame.type() == FrameHeader.Type.BULK_DATA) {
           receiveSlice(input, frame, fetch);
         } else {
           receiveFailure(input, frame, fetch);
@@ -291,7 +294,7 @@ final class FileClient implements FileTransferResources.Connection {
     return fetches.getFirst();
   }
 
-  private void receiveSlice(FrameStream input, Frame frame, Fetch fetch) throws IOException {
+  private void receiveSlice(FrameStream input, FrameHeader frame, Fetch fetch) throws IOException {
     BufferPool.Buffer buffer = resources.acquireBuffer(frame.bodyBytes());
     boolean isDelivered = false;
     try {
@@ -311,11 +314,13 @@ final class FileClient implements FileTransferResources.Connection {
    * Closes the connection if no other fetch waits, so that the next one resolves the host name
    * again: another node can have taken the former IP address.
    */
-  private void receiveFailure(FrameStream input, Frame frame, Fetch fetch) throws IOException {
-    if (frame.type() != Frame.Type.FAILURE) {
+  private void receiveFailure(FrameStream input, FrameHeader frame, Fetch fetch)
+      throws IOException {
+    if (frame.type() != FrameHeader.Type.FAILURE) {
       throw new MalformedDataException("frameType=" + frame.type() + "; expected BULK_DATA");
     }
-    String message = Frame.MESSAGE_CODEC.read(new BinaryReader(input.readBytes(frame.bodyBytes())));
+    String message =
+        FrameHeader.MESSAGE_CODEC.read(new BinaryReader(input.readBytes(frame.bodyBytes())));
     boolean wasLast;
     synchronized (this) {
       fetches.pollFirst();

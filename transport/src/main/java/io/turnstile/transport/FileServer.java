@@ -141,7 +141,7 @@ final class FileServer implements FileTransferResources.Connection {
   private void serveRequests() {
     resources.addConnection(this);
     try {
-      stream.writeFrames(Frame.encodeHeader(0, Frame.Type.PONG, 0, 0).nioBuffer());
+      stream.writeFrames(FrameHeader.encodeHeader(0, FrameHeader.Type.PONG, 0, 0).nioBuffer());
       while (!isAborted) {
         do {
           readRequest();
@@ -162,13 +162,13 @@ final class FileServer implements FileTransferResources.Connection {
   }
 
   private void readRequest() throws IOException {
-    Frame frame = stream.readHeader();
+    FrameHeader frame = stream.readHeader();
     ByteBuffer body = stream.readBytes(frame.bodyBytes());
-    if (frame.type() == Frame.Type.CLUSTER) {
-      peerClusterId = Frame.CLUSTER_CODEC.read(new BinaryReader(body));
+    if (frame.type() == FrameHeader.Type.CLUSTER) {
+      peerClusterId = FrameHeader.CLUSTER_CODEC.read(new BinaryReader(body));
       return;
     }
-    if (frame.type() != Frame.Type.REQUEST) {
+    if (frame.type() != FrameHeader.Type.REQUEST) {
       throw new MalformedDataException("a caller sent frameType=" + frame.type());
     }
     Handler<?> handler = handlers.apply(frame.tag());
@@ -196,7 +196,8 @@ final class FileServer implements FileTransferResources.Connection {
     try {
       slice = response.slice.join();
       header =
-          Frame.encodeHeader(slice.lengthBytes(), Frame.Type.BULK_DATA, 0, slice.checksum())
+          FrameHeader.encodeHeader(
+                  slice.lengthBytes(), FrameHeader.Type.BULK_DATA, 0, slice.checksum())
               .nioBuffer();
     } catch (CompletionException | CancellationException | MalformedDataException e) {
       sendFailure(response.failureReason, Futures.unwrapFailure(e));
@@ -243,11 +244,11 @@ final class FileServer implements FileTransferResources.Connection {
     String message =
         reason == Reason.HANDLER_FAILED ? failure.toString() : String.valueOf(failure.getMessage());
     var frame = new BinaryWriter(256);
-    Frame.append(
+    FrameHeader.append(
         frame,
-        Frame.Type.FAILURE,
+        FrameHeader.Type.FAILURE,
         reason.ordinal(),
-        Frame.MESSAGE_CODEC.encode(
+        FrameHeader.MESSAGE_CODEC.encode(
             message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH))));
     stream.writeFrames(frame.asByteBuffer());
   }

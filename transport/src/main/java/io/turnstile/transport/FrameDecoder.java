@@ -14,7 +14,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   /** Receives the events of one connection. */
   interface Listener {
     /** {@code body} is valid during the call; retain it to use it later. */
-    void onFrame(Frame frame, ByteBuf body);
+    void onFrame(FrameHeader frame, ByteBuf body);
 
     /** Bytes arrived; {@code isInsideFrame} tells whether they ended before their frame did. */
     void onBytesReceived(boolean isInsideFrame);
@@ -27,8 +27,9 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private static final int INITIAL_BODY_BYTES = 256 << 10;
 
   private final Listener listener;
-  private final ByteBuf header = Unpooled.buffer(Frame.HEADER_BYTES, Frame.HEADER_BYTES);
-  private @Nullable Frame frame;
+  private final ByteBuf header =
+      Unpooled.buffer(FrameHeader.HEADER_BYTES, FrameHeader.HEADER_BYTES);
+  private @Nullable FrameHeader frame;
   private @Nullable ByteBuf body;
 
   FrameDecoder(Listener listener) {
@@ -72,7 +73,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
       if (header.isWritable()) {
         return false;
       }
-      frame = Frame.read(header.nioBuffer());
+      frame = FrameHeader.read(header.nioBuffer());
       header.clear();
     }
     int bodyBytes = frame.bodyBytes();

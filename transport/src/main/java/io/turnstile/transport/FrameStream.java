@@ -16,7 +16,7 @@ final class FrameStream {
   /** The size of a socket operation with TLS. It fits the CPU's second-level cache. */
   static final int TRANSFER_BYTES = 256 << 10;
 
-  /** Holds a TLS record, and bounds the frames other than {@link Frame.Type#BULK_DATA}. */
+  /** Holds a TLS record, and bounds the frames other than {@link FrameHeader.Type#BULK_DATA}. */
   static final int SMALL_BUFFER_BYTES = 20 << 10;
 
   private static final ByteBuffer NO_BYTES = ByteBuffer.allocateDirect(0);
@@ -73,8 +73,8 @@ final class FrameStream {
     return plaintext.bytes.hasRemaining() || ciphertext.bytes.hasRemaining();
   }
 
-  Frame readHeader() throws IOException {
-    return Frame.read(readBytes(Frame.HEADER_BYTES));
+  FrameHeader readHeader() throws IOException {
+    return FrameHeader.read(readBytes(FrameHeader.HEADER_BYTES));
   }
 
   /** Reads a header or a small body into a heap buffer. */

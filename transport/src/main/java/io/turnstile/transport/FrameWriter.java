@@ -47,9 +47,9 @@ final class FrameWriter {
   }
 
   /** Sends a frame without a body, unless it would land inside another frame. */
-  void sendSignal(Frame.Type type) {
+  void sendSignal(FrameHeader.Type type) {
     if (remainder == null) {
-      write(Frame.encodeHeader(0, type, 0, 0));
+      write(FrameHeader.encodeHeader(0, type, 0, 0));
       channel.flush();
     }
   }

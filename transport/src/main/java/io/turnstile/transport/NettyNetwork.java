@@ -157,8 +157,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
     ByteBuf frame;
     try {
       frame =
-          Frame.encode(
-              Frame.Type.REQUEST, callId, method.name().hashCode(), method.requestCodec(), request);
+          FrameHeader.encode(
+              FrameHeader.Type.REQUEST,
+              callId,
+              method.name().hashCode(),
+              method.requestCodec(),
+              request);
     } catch (MalformedDataException e) {
       return CompletableFuture.failedFuture(
           new RpcException(

@@ -35,13 +35,13 @@ final class OutgoingCall<T> {
   }
 
   /** Completes the call with a response or failure frame from {@code address}. */
-  void complete(Address address, Frame frame, ByteBuf body) {
+  void complete(Address address, FrameHeader frame, ByteBuf body) {
     try {
       var reader = new BinaryReader(body.nioBuffer());
-      if (frame.type() == Frame.Type.RESPONSE) {
+      if (frame.type() == FrameHeader.Type.RESPONSE) {
         result.complete(responseCodec.read(reader));
-      } else if (frame.type() == Frame.Type.FAILURE) {
-        fail(address, frame.getFailureReason(), Frame.MESSAGE_CODEC.read(reader));
+      } else if (frame.type() == FrameHeader.Type.FAILURE) {
+        fail(address, frame.getFailureReason(), FrameHeader.MESSAGE_CODEC.read(reader));
       } else {
         throw new MalformedDataException("frameType=" + frame.type() + "; expected RESPONSE");
       }

@@ -50,7 +50,7 @@ final class ServerConnection implements FrameDecoder.Listener {
   }
 
   <T> void sendResponse(long callId, Codec<T> codec, T response) {
-    ByteBuf frame = Frame.encode(Frame.Type.RESPONSE, callId, 0, codec, response);
+    ByteBuf frame = FrameHeader.encode(FrameHeader.Type.RESPONSE, callId, 0, codec, response);
     enqueue(() -> frameWriter.write(frame));
   }
 
@@ -58,7 +58,10 @@ final class ServerConnection implements FrameDecoder.Listener {
   void startStripes(Stripes stripes, long token) {
     frameWriter.setStripes(stripes);
     openCallCount++;
-    enqueue(() -> frameWriter.write(Frame.encodeHeader(0, Frame.Type.STRIPE_TOKEN, token, 0)));
+    enqueue(
+        () ->
+            frameWriter.write(
+                FrameHeader.encodeHeader(0, FrameHeader.Type.STRIPE_TOKEN, token, 0)));
   }
 
   void sendFailure(long callId, RpcException.Reason reason, String message) {
@@ -73,10 +76,11 @@ final class ServerConnection implements FrameDecoder.Listener {
   }
 
   @Override
-  public void onFrame(Frame frame, ByteBuf body) {
+  public void onFrame(FrameHeader frame, ByteBuf body) {
     switch (frame.type()) {
-      case CLUSTER -> peerClusterId = Frame.CLUSTER_CODEC.read(new BinaryReader(body.nioBuffer()));
-      case PING -> frameWriter.sendSignal(Frame.Type.PONG);
+      case CLUSTER ->
+          peerClusterId = FrameHeader.CLUSTER_CODEC.read(new BinaryReader(body.nioBuffer()));
+      case PING -> frameWriter.sendSignal(FrameHeader.Type.PONG);
       case REQUEST -> dispatchRequest(frame, body);
       case RESPONSE, BULK_DATA, FAILURE, PONG, STRIPE_TOKEN, STRIPE, PART ->
           throw new MalformedDataException("a caller sent frameType=" + frame.type());
@@ -91,7 +95,7 @@ final class ServerConnection implements FrameDecoder.Listener {
       lastProgressNanos = nowNanos;
     } else if (nowNanos - lastProgressNanos > PROGRESS_INTERVAL_NANOS) {
       lastProgressNanos = nowNanos;
-      frameWriter.sendSignal(Frame.Type.PONG);
+      frameWriter.sendSignal(FrameHeader.Type.PONG);
     }
   }
 
@@ -107,7 +111,7 @@ final class ServerConnection implements FrameDecoder.Listener {
         "Closing the connection from address={}: {}", channel.remoteAddress(), cause.toString());
   }
 
-  private void dispatchRequest(Frame frame, ByteBuf body) {
+  private void dispatchRequest(FrameHeader frame, ByteBuf body) {
     String mismatch = findClusterMismatch(clusterId.get(), peerClusterId);
     MethodHandler<?, ?> handler = handlers.apply(frame.tag());
     if (++openCallCount > 2 * MAX_OPEN_CALL_COUNT) {
@@ -144,6 +148,11 @@ final class ServerConnection implements FrameDecoder.Listener {
 
   private void writeFailure(long callId, RpcException.Reason reason, String message) {
     frameWriter.write(
-        Frame.encode(Frame.Type.FAILURE, callId, reason.ordinal(), Frame.MESSAGE_CODEC, message));
+        FrameHeader.encode(
+            FrameHeader.Type.FAILURE,
+            callId,
+            reason.ordinal(),
+            FrameHeader.MESSAGE_CODEC,
+            message));
   }
 }

@@ -32,12 +32,12 @@ final class StripeAcceptor implements FrameDecoder.Listener {
   }
 
   @Override
-  public void onFrame(Frame frame, ByteBuf body) {
+  public void onFrame(FrameHeader frame, ByteBuf body) {
     if (stripes != null) {
       stripes.receiveFrame(frame, body);
-    } else if (frame.type() == Frame.Type.STRIPE_TOKEN) {
+    } else if (frame.type() == FrameHeader.Type.STRIPE_TOKEN) {
       createStripes();
-    } else if (frame.type() == Frame.Type.STRIPE) {
+    } else if (frame.type() == FrameHeader.Type.STRIPE) {
       Stripes target = stripesByToken.get(frame.callId());
       if (target == null) {
         throw new MalformedDataException("token=" + frame.callId() + " has no connection");

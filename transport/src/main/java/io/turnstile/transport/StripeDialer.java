@@ -41,18 +41,18 @@ final class StripeDialer implements FrameDecoder.Listener {
         && frameWriter != null
         && !resources.getAdmission().isJoiner()
         && frameWriter.isBetweenFrames()) {
-      frameWriter.sendSignal(Frame.Type.STRIPE_TOKEN);
+      frameWriter.sendSignal(FrameHeader.Type.STRIPE_TOKEN);
       stripes = new Stripes(channel, listener);
       frameWriter.setStripes(stripes);
     }
   }
 
   @Override
-  public void onFrame(Frame frame, ByteBuf body) {
+  public void onFrame(FrameHeader frame, ByteBuf body) {
     if (stripes == null || channel == null) {
       recordFrame(frame.bodyBytes());
       listener.onFrame(frame, body);
-    } else if (frame.type() == Frame.Type.STRIPE_TOKEN) {
+    } else if (frame.type() == FrameHeader.Type.STRIPE_TOKEN) {
       dialStripes(stripes, channel, frame.callId());
     } else {
       stripes.receiveFrame(frame, body);
@@ -92,7 +92,8 @@ final class StripeDialer implements FrameDecoder.Listener {
                   stripe -> {
                     var _ =
                         stripe.writeAndFlush(
-                            Frame.encodeHeader(0, Frame.Type.STRIPE, token, stripeIndex));
+                            FrameHeader.encodeHeader(
+                                0, FrameHeader.Type.STRIPE, token, stripeIndex));
                     target.addChannel(stripeIndex, stripe);
                   });
     }

@@ -13,9 +13,10 @@ import java.util.List;
 
 /**
  * One end of a connection that spreads its large frames over further sockets, the stripes. Such a
- * frame is cut into one {@link Frame.Type#PART} for the main socket and one for each stripe. Its
- * listener receives all frames whole, in the order of the main socket, and the loss of any socket
- * closes them all. See journal/striped-log.md. Confined to the event loop of all its sockets.
+ * frame is cut into one {@link FrameHeader.Type#PART} for the main socket and one for each stripe.
+ * Its listener receives all frames whole, in the order of the main socket, and the loss of any
+ * socket closes them all. See journal/striped-log.md. Confined to the event loop of all its
+ * sockets.
  */
 final class Stripes {
   static final int STRIPE_COUNT = 3;
@@ -27,19 +28,19 @@ final class Stripes {
   private static final int MAX_FRAME_BYTES = 4 << 20;
 
   /** Far above the windows of consensus and of the tail, even beside the largest frame. */
-  private static final long MAX_HELD_BYTES = (64L << 20) + Frame.MAX_BODY_BYTES;
+  private static final long MAX_HELD_BYTES = (64L << 20) + FrameHeader.MAX_BODY_BYTES;
 
-  private record HeldFrame(Frame header, byte[] body) {}
+  private record HeldFrame(FrameHeader header, byte[] body) {}
 
   private final class Stripe implements FrameDecoder.Listener {
     private final Deque<byte[]> parts = new ArrayDeque<>();
 
     @Override
-    public void onFrame(Frame frame, ByteBuf body) {
-      if (frame.type() == Frame.Type.PART) {
+    public void onFrame(FrameHeader frame, ByteBuf body) {
+      if (frame.type() == FrameHeader.Type.PART) {
         parts.add(holdBytes(body));
         deliverHeldFrames();
-      } else if (frame.type() != Frame.Type.PONG) {
+      } else if (frame.type() != FrameHeader.Type.PONG) {
         throw new MalformedDataException("a stripe carried frameType=" + frame.type());
       }
     }
@@ -129,14 +130,14 @@ final class Stripes {
       if (channel != null) {
         var _ =
             channel.writeAndFlush(
-                Frame.encodeHeader(0, Frame.Type.PONG, 0, 0), channel.voidPromise());
+                FrameHeader.encodeHeader(0, FrameHeader.Type.PONG, 0, 0), channel.voidPromise());
       }
     }
   }
 
   /** Takes a frame of the main socket. */
-  void receiveFrame(Frame frame, ByteBuf body) {
-    if (heldFrames.isEmpty() && frame.type() != Frame.Type.PART) {
+  void receiveFrame(FrameHeader frame, ByteBuf body) {
+    if (heldFrames.isEmpty() && frame.type() != FrameHeader.Type.PART) {
       listener.onFrame(frame, body);
     } else {
       heldFrames.add(new HeldFrame(frame, holdBytes(body)));
@@ -156,12 +157,14 @@ final class Stripes {
 
   private static void writePart(Channel channel, ByteBuf frame, int partBytes) {
     var _ =
-        channel.write(Frame.encodeHeader(partBytes, Frame.Type.PART, 0, 0), channel.voidPromise());
+        channel.write(
+            FrameHeader.encodeHeader(partBytes, FrameHeader.Type.PART, 0, 0),
+            channel.voidPromise());
     var _ = channel.write(frame.readRetainedSlice(partBytes), channel.voidPromise());
   }
 
   private byte[] holdBytes(ByteBuf body) {
-    heldBytes += Frame.HEADER_BYTES + body.readableBytes();
+    heldBytes += FrameHeader.HEADER_BYTES + body.readableBytes();
     if (heldBytes > MAX_HELD_BYTES) {
       throw new MalformedDataException("heldBytes=" + heldBytes + " wait for a stripe");
     }
@@ -171,12 +174,12 @@ final class Stripes {
   private void deliverHeldFrames() {
     while (!heldFrames.isEmpty() && mainChannel.isOpen()) {
       HeldFrame held = heldFrames.element();
-      boolean isPart = held.header().type() == Frame.Type.PART;
+      boolean isPart = held.header().type() == FrameHeader.Type.PART;
       if (isPart && stripes.stream().anyMatch(stripe -> stripe.parts.isEmpty())) {
         return;
       }
       heldFrames.remove();
-      heldBytes -= Frame.HEADER_BYTES + held.body().length;
+      heldBytes -= FrameHeader.HEADER_BYTES + held.body().length;
       if (isPart) {
         deliverParts(held.body());
       } else {
@@ -193,11 +196,11 @@ final class Stripes {
     }
     var whole = ByteBuffer.allocate(frameBytes).put(firstPart);
     for (Stripe stripe : stripes) {
-      heldBytes -= Frame.HEADER_BYTES + stripe.parts.element().length;
+      heldBytes -= FrameHeader.HEADER_BYTES + stripe.parts.element().length;
       whole.put(stripe.parts.remove());
     }
     whole.flip();
-    Frame header = frameBytes < Frame.HEADER_BYTES ? null : Frame.read(whole);
+    FrameHeader header = frameBytes < FrameHeader.HEADER_BYTES ? null : FrameHeader.read(whole);
     if (header == null || header.bodyBytes() != whole.remaining()) {
       throw new MalformedDataException("parts of frameBytes=" + frameBytes + " are not one frame");
     }

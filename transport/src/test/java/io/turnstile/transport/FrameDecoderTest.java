@@ -21,10 +21,11 @@ class FrameDecoderTest {
     final List<Throwable> errors = new ArrayList<>();
 
     @Override
-    public void onFrame(Frame frame, ByteBuf body) {
+    public void onFrame(FrameHeader frame, ByteBuf body) {
       output
           .writeBytes(
-              Frame.encodeHeader(frame.bodyBytes(), frame.type(), frame.callId(), frame.tag()))
+              FrameHeader.encodeHeader(
+                  frame.bodyBytes(), frame.type(), frame.callId(), frame.tag()))
           .writeBytes(body);
     }
 
@@ -45,9 +46,11 @@ class FrameDecoderTest {
     for (int i = 0; i < 10; i++) {
       byte[] body = new byte[random.nextInt(1 << random.nextInt(random.nextInt(20) == 0 ? 21 : 8))];
       random.nextBytes(body);
-      Frame.Type type = Frame.Type.values()[random.nextInt(Frame.Type.values().length)];
+      FrameHeader.Type type =
+          FrameHeader.Type.values()[random.nextInt(FrameHeader.Type.values().length)];
       stream
-          .writeBytes(Frame.encodeHeader(body.length, type, random.nextLong(), random.nextInt()))
+          .writeBytes(
+              FrameHeader.encodeHeader(body.length, type, random.nextLong(), random.nextInt()))
           .writeBytes(body);
     }
     return ByteBufUtil.getBytes(stream);
@@ -110,7 +113,8 @@ class FrameDecoderTest {
   void rejectsOversizedFrameFromItsHeader() {
     byte[] header =
         ByteBufUtil.getBytes(
-            Frame.encodeHeader(0, Frame.Type.REQUEST, 1, 1).setInt(0, Frame.MAX_BODY_BYTES + 1));
+            FrameHeader.encodeHeader(0, FrameHeader.Type.REQUEST, 1, 1)
+                .setInt(0, FrameHeader.MAX_BODY_BYTES + 1));
     assertThat(decode(header, new SplittableRandom(0)).errors)
         .singleElement()
         .asString()

@@ -1,8 +1,8 @@
 package io.turnstile.membership.identity;
 
-import io.turnstile.membership.identity.Survey.Peer;
-import io.turnstile.membership.identity.Survey.Result;
-import io.turnstile.membership.identity.SurveyProtocol.CallbackResult;
+import io.turnstile.membership.identity.DiscoveryProtocol.CallbackResult;
+import io.turnstile.membership.identity.DiscoveryResult.Peer;
+import io.turnstile.membership.identity.DiscoveryResult.Result;
 import io.turnstile.transport.Address;
 import java.util.List;
 import java.util.Optional;
@@ -23,10 +23,10 @@ final class AddressCheck {
    *     that no replica can keep the only voter from starting
    */
   static Optional<Decision> findAddressConflict(
-      Survey survey, Address address, boolean isOnlyVoter) {
-    Result ownCall = survey.getResult(address);
-    List<Peer> peers = survey.listPeers();
-    if (hasOtherProcess(survey, address)) {
+      DiscoveryResult discovered, Address address, boolean isOnlyVoter) {
+    Result ownCall = discovered.getResult(address);
+    List<Peer> peers = discovered.listPeers();
+    if (hasOtherProcess(discovered, address)) {
       return Optional.of(
           new Decision.Refuse(
               "another process answers at --advertise "
@@ -37,7 +37,7 @@ final class AddressCheck {
     if (holders.stream().anyMatch(AddressCheck::hasFoundProcess)) {
       return Optional.empty();
     }
-    if (!survey.isComplete()) {
+    if (!discovered.isComplete()) {
       return Optional.of(new Decision.Wait("checking --advertise " + address));
     }
     // A member's address has passed this check before, so the holders' own calls may be at fault.
@@ -57,11 +57,11 @@ final class AddressCheck {
     return Optional.empty();
   }
 
-  static boolean hasOtherProcess(Survey survey, Address address) {
-    Result ownCall = survey.getResult(address);
+  static boolean hasOtherProcess(DiscoveryResult discovered, Address address) {
+    Result ownCall = discovered.getResult(address);
     return ownCall instanceof Result.OtherCluster
-        || (ownCall instanceof Result.Answered && !survey.isOwnProcess(address))
-        || survey.listPeers().stream().anyMatch(peer -> hasFoundOtherProcess(survey, peer));
+        || (ownCall instanceof Result.Answered && !discovered.isOwnProcess(address))
+        || discovered.listPeers().stream().anyMatch(peer -> hasFoundOtherProcess(discovered, peer));
   }
 
   private static boolean listsMemberAt(Peer holder, Address address) {
@@ -73,9 +73,9 @@ final class AddressCheck {
     return witness.callback().filter(CallbackResult.Answered.class::isInstance).isPresent();
   }
 
-  private static boolean hasFoundOtherProcess(Survey survey, Peer witness) {
+  private static boolean hasFoundOtherProcess(DiscoveryResult discovered, Peer witness) {
     return switch (witness.callback().orElse(null)) {
-      case CallbackResult.Answered(long processId) -> processId != survey.getProcessId();
+      case CallbackResult.Answered(long processId) -> processId != discovered.getProcessId();
       case CallbackResult.OtherCluster _ -> true;
       case CallbackResult.Failed _ -> false;
       case null -> false;

@@ -12,11 +12,11 @@ import io.turnstile.log.TermHistory;
 import io.turnstile.log.Voter;
 import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.membership.JoinDependencies;
+import io.turnstile.membership.identity.DiscoveryProtocol.Candidacy;
+import io.turnstile.membership.identity.DiscoveryProtocol.Description;
+import io.turnstile.membership.identity.DiscoveryProtocol.NodeIdAssignment;
 import io.turnstile.membership.identity.Identity.Location;
 import io.turnstile.membership.identity.Identity.Removal;
-import io.turnstile.membership.identity.SurveyProtocol.Candidacy;
-import io.turnstile.membership.identity.SurveyProtocol.Description;
-import io.turnstile.membership.identity.SurveyProtocol.NodeIdAssignment;
 import io.turnstile.membership.liveness.LivenessMonitor;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Release;
@@ -37,7 +37,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Surveys other nodes in rounds until {@link StartPolicy} decides, and carries out the decision.
+ * Queries other nodes in rounds until {@link StartPolicy} decides, and carries out the decision.
  * Until then the process writes no identity and tells nobody a node ID. Confined to one event loop.
  */
 public final class IdentityResolver {
@@ -152,7 +152,7 @@ public final class IdentityResolver {
             .thenApplyAsync(
                 _ -> configuration.machine().readPeerList(store.find().map(Identity::clusterId)),
                 worker),
-        this::startSurveys,
+        this::startDiscovery,
         failure -> {
           if (failure instanceof StateFile.UnsupportedVersionException) {
             refuse(String.valueOf(failure.getMessage()));
@@ -163,7 +163,7 @@ public final class IdentityResolver {
         });
   }
 
-  private void startSurveys(Optional<PeerList> storedPeerList) {
+  private void startDiscovery(Optional<PeerList> storedPeerList) {
     peerList = storedPeerList;
     if (hasMetOtherRecovery) {
       refuseOtherRecovery(
@@ -242,14 +242,14 @@ public final class IdentityResolver {
         Stream.concat(
             Stream.of(getOwnAddress()),
             PeerList.selectPeers(view, getOwnAddress()).stream().map(Member::getPeerAddress)),
-        survey -> {
-          if (AddressCheck.hasOtherProcess(survey, getOwnAddress())) {
+        discovered -> {
+          if (AddressCheck.hasOtherProcess(discovered, getOwnAddress())) {
             if (!hasConflict.getAndSet(true)) {
               refuse("another process has taken --advertise " + getOwnAddress());
             }
-          } else if (survey.isComplete()) {
+          } else if (discovered.isComplete()) {
             pass.run();
-          } else if (survey.listPeers().stream().anyMatch(AddressCheck::hasFoundProcess)) {
+          } else if (discovered.listPeers().stream().anyMatch(AddressCheck::hasFoundProcess)) {
             // One witness can still have a connection from before the pause.
             var _ = loop.schedule(MAX_ROUND_DELAY, pass);
           }
@@ -356,9 +356,9 @@ public final class IdentityResolver {
     long round = ++roundNumber;
     discovery.startRound(
         createPolicy().listAddressesToCall(),
-        survey -> {
+        discovered -> {
           if (round == roundNumber) {
-            handleSurvey(survey);
+            handleDiscoveryResult(discovered);
           }
         });
   }
@@ -378,29 +378,31 @@ public final class IdentityResolver {
         _ -> scheduleRound());
   }
 
-  private void handleSurvey(Survey survey) {
+  private void handleDiscoveryResult(DiscoveryResult discovered) {
     StartPolicy policy = createPolicy();
-    Decision decision = policy.decideStart(survey);
-    Optional<String> commitLoss = policy.describeCommitLoss(survey);
+    Decision decision = policy.decideStart(discovered);
+    Optional<String> commitLoss = policy.describeCommitLoss(discovered);
     if (decision instanceof Decision.Resume && commitLoss.isPresent() && !hasReportedCommitLoss) {
       // The operator has confirmed only a move. A second confirmation accepts the loss.
       decision = new Decision.Wait(commitLoss.get());
     }
-    if (decision instanceof Decision.Wait && !survey.isComplete()) {
+    if (decision instanceof Decision.Wait && !discovered.isComplete()) {
       return;
     }
     roundNumber++;
-    knownView = policy.findNewestView(survey);
+    knownView = policy.findNewestView(discovered);
     Optional<String> versionMismatch =
         knownView.flatMap(view -> getRelease().findMismatch("the cluster", view.clusterVersion()));
     if (versionMismatch.isPresent()) {
       decision = new Decision.Refuse(versionMismatch.get());
     }
-    formerCluster = policy.describeFormerCluster(survey);
+    formerCluster = policy.describeFormerCluster(discovered);
     // A candidate that is about to create the cluster names no seed, so that no other precedes it.
     seedProcessIds =
         decision instanceof Decision.Wait
-            ? survey.listSeedPeers().stream().map(seed -> seed.description().processId()).toList()
+            ? discovered.listSeedPeers().stream()
+                .map(seed -> seed.description().processId())
+                .toList()
             : List.of();
     switch (decision) {
       case Decision.Wait(String reason) -> {

@@ -1,10 +1,10 @@
 package io.turnstile.membership.identity;
 
-import io.turnstile.membership.identity.Survey.Result;
-import io.turnstile.membership.identity.SurveyProtocol.CallbackResult;
-import io.turnstile.membership.identity.SurveyProtocol.Description;
-import io.turnstile.membership.identity.SurveyProtocol.Request;
-import io.turnstile.membership.identity.SurveyProtocol.Response;
+import io.turnstile.membership.identity.DiscoveryProtocol.CallbackResult;
+import io.turnstile.membership.identity.DiscoveryProtocol.Description;
+import io.turnstile.membership.identity.DiscoveryProtocol.Request;
+import io.turnstile.membership.identity.DiscoveryProtocol.Response;
+import io.turnstile.membership.identity.DiscoveryResult.Result;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
 import io.turnstile.transport.Address;
@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Both sides of {@link SurveyProtocol}. Callbacks run on {@code loop}. */
+/** Both sides of {@link DiscoveryProtocol}. Callbacks run on {@code loop}. */
 record PeerDiscovery(
     Network network, EventLoop loop, long processId, Address ownAddress, List<Address> seeds) {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
@@ -26,7 +26,7 @@ record PeerDiscovery(
 
   void startAnswering(Supplier<Description> describeProcess) {
     network.register(
-        SurveyProtocol.IDENTIFY,
+        DiscoveryProtocol.IDENTIFY,
         loop,
         request ->
             request
@@ -36,19 +36,19 @@ record PeerDiscovery(
                 .thenApplyAsync(callback -> new Response(describeProcess.get(), callback), loop));
   }
 
-  /** Calls the seeds and {@code otherAddresses}, and passes on the survey after each result. */
-  void startRound(Stream<Address> otherAddresses, Consumer<Survey> onResult) {
+  /** Calls the seeds and {@code otherAddresses}, and passes on the result after each call. */
+  void startRound(Stream<Address> otherAddresses, Consumer<DiscoveryResult> onResult) {
     List<Address> addresses = Stream.concat(seeds.stream(), otherAddresses).distinct().toList();
-    var survey = new Survey(processId, seeds, addresses);
+    var discovered = new DiscoveryResult(processId, seeds, addresses);
     for (Address address : addresses) {
       var request = new Request(Optional.of(ownAddress).filter(own -> !own.equals(address)));
       Consumer<Result> record =
           result -> {
-            survey.setResult(address, result);
-            onResult.accept(survey);
+            discovered.setResult(address, result);
+            onResult.accept(discovered);
           };
       loop.onCompletion(
-          network.call(address, SurveyProtocol.IDENTIFY, request, CALL_TIMEOUT),
+          network.call(address, DiscoveryProtocol.IDENTIFY, request, CALL_TIMEOUT),
           response -> record.accept(new Result.Answered(response)),
           failure -> {
             String error = String.valueOf(failure.getMessage());
@@ -62,7 +62,7 @@ record PeerDiscovery(
 
   private CompletableFuture<CallbackResult> callBack(Address address) {
     return network
-        .call(address, SurveyProtocol.IDENTIFY, new Request(Optional.empty()), CALLBACK_TIMEOUT)
+        .call(address, DiscoveryProtocol.IDENTIFY, new Request(Optional.empty()), CALLBACK_TIMEOUT)
         .<CallbackResult>thenApply(
             response -> new CallbackResult.Answered(response.description().processId()))
         .exceptionally(

@@ -5,8 +5,8 @@ import io.turnstile.log.LogState;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.Voter;
-import io.turnstile.membership.identity.SurveyProtocol.Description;
-import io.turnstile.membership.identity.SurveyProtocol.NodeIdAssignment;
+import io.turnstile.membership.identity.DiscoveryProtocol.Description;
+import io.turnstile.membership.identity.DiscoveryProtocol.NodeIdAssignment;
 import io.turnstile.transport.Address;
 import java.util.Comparator;
 import java.util.List;
@@ -49,10 +49,10 @@ record RollbackCheck(
     return listVoterNodeIds().equals(List.of(nodeId));
   }
 
-  Optional<String> findWaitReason(Survey survey) {
-    return findPossiblyNewerPeers(survey)
-        .or(() -> findMissingCommits(survey))
-        .or(() -> findRunningOriginal(survey));
+  Optional<String> findWaitReason(DiscoveryResult discovered) {
+    return findPossiblyNewerPeers(discovered)
+        .or(() -> findMissingCommits(discovered))
+        .or(() -> findRunningOriginal(discovered));
   }
 
   /**
@@ -60,25 +60,25 @@ record RollbackCheck(
    * may have. The log of the other of two voters counts only once it is known, because nothing
    * compares the mark after the start.
    */
-  Optional<String> describeCommitLoss(Survey survey) {
-    if (isUnprovenVoter() && unreachedMark.isEmpty() && canMemberHaveLaterCommits(survey)) {
-      return findPossiblyNewerPeers(survey);
+  Optional<String> describeCommitLoss(DiscoveryResult discovered) {
+    if (isUnprovenVoter() && unreachedMark.isEmpty() && canMemberHaveLaterCommits(discovered)) {
+      return findPossiblyNewerPeers(discovered);
     }
     if (unreachedMark.isEmpty()
         || !isUnprovenVoter()
-        || (listVoterNodeIds().size() > 1 && findMissingCommits(survey).isEmpty())) {
+        || (listVoterNodeIds().size() > 1 && findMissingCommits(discovered).isEmpty())) {
       return Optional.empty();
     }
-    return findPossiblyNewerPeers(survey).or(() -> findMissingCommits(survey));
+    return findPossiblyNewerPeers(discovered).or(() -> findMissingCommits(discovered));
   }
 
   /**
    * A member that has moved too is silent at its registered address, and reports no node ID before
    * its own confirmation. So each such process of this cluster stands for one missing member.
    */
-  private boolean canMemberHaveLaterCommits(Survey survey) {
+  private boolean canMemberHaveLaterCommits(DiscoveryResult discovered) {
     Set<Integer> answeringNodeIds =
-        survey.listPeers().stream()
+        discovered.listPeers().stream()
             .flatMap(peer -> peer.getAssignment().stream())
             .map(NodeIdAssignment::nodeId)
             .collect(Collectors.toSet());
@@ -90,20 +90,21 @@ record RollbackCheck(
     // The view of an old image lacks the members that joined later.
     List<Address> memberAddresses = view.members().stream().map(Member::getPeerAddress).toList();
     Stream<Address> otherSeeds =
-        survey.getSeeds().stream().filter(seed -> !memberAddresses.contains(seed));
-    missingCount += survey.describePossibleMatches(otherSeeds, _ -> false).size();
-    return hasNewerUnassignedPeer(survey)
-        || listUnassignedPeers(survey).map(Description::processId).distinct().count()
+        discovered.getSeeds().stream().filter(seed -> !memberAddresses.contains(seed));
+    missingCount += discovered.describePossibleMatches(otherSeeds, _ -> false).size();
+    return hasNewerUnassignedPeer(discovered)
+        || listUnassignedPeers(discovered).map(Description::processId).distinct().count()
             < missingCount;
   }
 
-  private boolean hasNewerUnassignedPeer(Survey survey) {
-    return listUnassignedPeers(survey).anyMatch(peer -> peer.committed().isAfter(getOwnPosition()));
+  private boolean hasNewerUnassignedPeer(DiscoveryResult discovered) {
+    return listUnassignedPeers(discovered)
+        .anyMatch(peer -> peer.committed().isAfter(getOwnPosition()));
   }
 
-  private Stream<Description> listUnassignedPeers(Survey survey) {
-    return survey.listPeers().stream()
-        .map(Survey.Peer::description)
+  private Stream<Description> listUnassignedPeers(DiscoveryResult discovered) {
+    return discovered.listPeers().stream()
+        .map(DiscoveryResult.Peer::description)
         .filter(peer -> peer.assignment().isEmpty())
         .filter(peer -> peer.clusterId().equals(Optional.of(view.clusterId())));
   }
@@ -112,11 +113,11 @@ record RollbackCheck(
    * No quorum keeps a copy of an only voter from committing beside its original. A process pings
    * only once it holds its ID, so pings with this ID are from another process.
    */
-  private Optional<String> findRunningOriginal(Survey survey) {
+  private Optional<String> findRunningOriginal(DiscoveryResult discovered) {
     if (!isOnlyVoter()) {
       return Optional.empty();
     }
-    for (Survey.Peer peer : survey.listPeers()) {
+    for (DiscoveryResult.Peer peer : discovered.listPeers()) {
       if (peer.description().callingNodeIds().contains(nodeId)) {
         return Optional.of(
             "another process has just called the node at %s as nodeId=%d. If this data directory is a copy, stop the original, and start on its directory, which can have later commits"
@@ -135,14 +136,15 @@ record RollbackCheck(
    * No crash leaves a mark beyond its log, and an only voter commits all that it has synced. Of two
    * voters, the other has every commit unless it is old too.
    */
-  private Optional<String> findMissingCommits(Survey survey) {
+  private Optional<String> findMissingCommits(DiscoveryResult discovered) {
     boolean hasSameVotersAsLog =
         Set.copyOf(listVoterNodeIds())
             .equals(log.voters().stream().map(Voter::nodeId).collect(Collectors.toSet()));
     return unreachedMark
-        .filter(_ -> isUnprovenVoter() && hasSameVotersAsLog && !hasCurrentVoter(survey))
-        .filter(mark -> findRequiredPosition(survey).isBefore(mark))
-        .filter(mark -> listOtherVoters(survey).allMatch(voter -> voter.logEnd().isBefore(mark)))
+        .filter(_ -> isUnprovenVoter() && hasSameVotersAsLog && !hasCurrentVoter(discovered))
+        .filter(mark -> findRequiredPosition(discovered).isBefore(mark))
+        .filter(
+            mark -> listOtherVoters(discovered).allMatch(voter -> voter.logEnd().isBefore(mark)))
         .map(
             mark ->
                 "this data directory may be an old image: its log ends at position="
@@ -154,20 +156,20 @@ record RollbackCheck(
                     + " --endpoints HOST:HTTP_PORT'");
   }
 
-  private Optional<String> findPossiblyNewerPeers(Survey survey) {
+  private Optional<String> findPossiblyNewerPeers(DiscoveryResult discovered) {
     Stream<Address> requiredAddresses =
-        isUnprovenVoter() && !hasCurrentVoter(survey)
-            ? Stream.concat(listAddressesToCall(), survey.getSeeds().stream())
+        isUnprovenVoter() && !hasCurrentVoter(discovered)
+            ? Stream.concat(listAddressesToCall(), discovered.getSeeds().stream())
             : listPeersOfNewerList();
     // A peer that holds its ID supplies its view and the required position instead.
     List<String> possiblyNewerPeers =
-        survey.describePossibleMatches(
+        discovered.describePossibleMatches(
             requiredAddresses,
             peer -> peer.assignment().isEmpty() && peer.committed().isAfter(getOwnPosition()));
     if (possiblyNewerPeers.isEmpty()
         && unreachedMark.isPresent()
         && isUnprovenVoter()
-        && survey.listPeers().stream().allMatch(peer -> peer.getAssignment().isEmpty())) {
+        && discovered.listPeers().stream().allMatch(peer -> peer.getAssignment().isEmpty())) {
       return Optional.of(
           "this data directory is an old image: its machine has committed beyond position="
               + log.last().position()
@@ -181,10 +183,10 @@ record RollbackCheck(
             "this data directory may be an old image, and these nodes may have later commits: "
                 + String.join("; ", possiblyNewerPeers)
                 + ". Start those nodes, and confirm their moves first, if any. "
-                + describeConfirmation(survey));
+                + describeConfirmation(discovered));
   }
 
-  private String describeConfirmation(Survey survey) {
+  private String describeConfirmation(DiscoveryResult discovered) {
     String command = "'turnstile node confirm-move --endpoints HOST:HTTP_PORT'";
     return unreachedMark
         .map(
@@ -192,7 +194,7 @@ record RollbackCheck(
                 "The directory's log ends at position=%s, but this node had committed position=%s. To continue without those commits, run %s"
                     .formatted(log.last().position(), mark, command))
         .orElse(
-            hasNewerUnassignedPeer(survey)
+            hasNewerUnassignedPeer(discovered)
                 ? "One of them has commits that this directory lacks. To continue without those commits, run "
                     + command
                 : "If the directory has not been restored from an image or damaged, run "
@@ -204,8 +206,8 @@ record RollbackCheck(
    * Returns the position that the voters' logs must reach, even if the peer that has committed it
    * stops.
    */
-  LogPosition findRequiredPosition(Survey survey) {
-    return survey.listPeers().stream()
+  LogPosition findRequiredPosition(DiscoveryResult discovered) {
+    return discovered.listPeers().stream()
         .filter(peer -> isUnprovenVoter() && peer.getAssignment().isPresent())
         .map(peer -> peer.description().committed())
         .filter(committed -> committed.isAfter(getOwnPosition()))
@@ -242,12 +244,12 @@ record RollbackCheck(
   }
 
   /** Two voters commit nothing without each other. */
-  private boolean hasCurrentVoter(Survey survey) {
-    return listOtherVoters(survey).anyMatch(NodeIdAssignment::isDirectoryCurrent);
+  private boolean hasCurrentVoter(DiscoveryResult discovered) {
+    return listOtherVoters(discovered).anyMatch(NodeIdAssignment::isDirectoryCurrent);
   }
 
-  private Stream<NodeIdAssignment> listOtherVoters(Survey survey) {
-    return survey.listPeers().stream()
+  private Stream<NodeIdAssignment> listOtherVoters(DiscoveryResult discovered) {
+    return discovered.listPeers().stream()
         .flatMap(peer -> peer.getAssignment().stream())
         .filter(assignment -> listVoterNodeIds().contains(assignment.nodeId()));
   }

@@ -5,13 +5,13 @@ import io.turnstile.log.LogState;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.TermHistory;
+import io.turnstile.membership.identity.DiscoveryProtocol.Candidacy;
+import io.turnstile.membership.identity.DiscoveryProtocol.Description;
+import io.turnstile.membership.identity.DiscoveryProtocol.NodeIdAssignment;
+import io.turnstile.membership.identity.DiscoveryResult.Peer;
+import io.turnstile.membership.identity.DiscoveryResult.Result;
 import io.turnstile.membership.identity.Identity.Location;
 import io.turnstile.membership.identity.Identity.Removal;
-import io.turnstile.membership.identity.Survey.Peer;
-import io.turnstile.membership.identity.Survey.Result;
-import io.turnstile.membership.identity.SurveyProtocol.Candidacy;
-import io.turnstile.membership.identity.SurveyProtocol.Description;
-import io.turnstile.membership.identity.SurveyProtocol.NodeIdAssignment;
 import io.turnstile.transport.Address;
 import java.util.List;
 import java.util.Optional;
@@ -21,8 +21,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * The rules of a start, as a function of the data directory and of a {@link Survey}. It is applied
- * after each answer, so every rule that needs a pending answer gives {@link Decision.Wait}.
+ * The rules of a start, as a function of the data directory and of a {@link DiscoveryResult}. It is
+ * applied after each answer, so every rule that needs a pending answer gives {@link Decision.Wait}.
  *
  * <p>A node ID belongs to the process at the ID's registered address. At any other address, a
  * directory keeps its ID only if it is the same directory and not a copy, by its fingerprint or on
@@ -99,8 +99,8 @@ record StartPolicy(
   }
 
   /** Returns the newest view of this directory's cluster, or of the first seed's if it has none. */
-  Optional<Membership> findNewestView(Survey survey) {
-    List<Peer> peers = identity.isPresent() ? survey.listPeers() : survey.listSeedPeers();
+  Optional<Membership> findNewestView(DiscoveryResult discovered) {
+    List<Peer> peers = identity.isPresent() ? discovered.listPeers() : discovered.listSeedPeers();
     List<Membership> views =
         Stream.concat(knownView.stream(), listAssignments(peers).map(NodeIdAssignment::view))
             .toList();
@@ -114,44 +114,45 @@ record StartPolicy(
         .reduce(Membership::merge);
   }
 
-  Decision decideStart(Survey survey) {
+  Decision decideStart(DiscoveryResult discovered) {
     if (identity.filter(stored -> stored.removal() == Removal.REMOVED).isPresent()) {
       return new Decision.ExitRemoved();
     }
-    Optional<Membership> view = findNewestView(survey);
-    return checkSeedCluster(survey, view)
-        .or(() -> checkRecoveries(survey))
-        .or(() -> AddressCheck.findAddressConflict(survey, ownAddress, isOnlyVoter(view)))
+    Optional<Membership> view = findNewestView(discovered);
+    return checkSeedCluster(discovered, view)
+        .or(() -> checkRecoveries(discovered))
+        .or(() -> AddressCheck.findAddressConflict(discovered, ownAddress, isOnlyVoter(view)))
         .orElseGet(
             () ->
                 identity
                     .filter(stored -> stored.nodeId() != 0)
-                    .map(stored -> decideForNodeId(survey, stored, view))
-                    .orElseGet(() -> decideWithoutNodeId(survey, view)));
+                    .map(stored -> decideForNodeId(discovered, stored, view))
+                    .orElseGet(() -> decideWithoutNodeId(discovered, view)));
   }
 
   /**
    * Only a seed can end this check, so that a stored member cannot hide seeds of another cluster.
    */
-  private Optional<Decision> checkSeedCluster(Survey survey, Optional<Membership> view) {
+  private Optional<Decision> checkSeedCluster(
+      DiscoveryResult discovered, Optional<Membership> view) {
     Optional<UUID> clusterId =
         identity.map(Identity::clusterId).or(() -> view.map(Membership::clusterId));
-    if (clusterId.isEmpty() || hasSeedOfCluster(survey, clusterId.get())) {
+    if (clusterId.isEmpty() || hasSeedOfCluster(discovered, clusterId.get())) {
       return Optional.empty();
     }
-    if (!survey.areSeedsComplete()) {
-      return Optional.of(new Decision.Wait(survey.describeSeeds()));
+    if (!discovered.areSeedsComplete()) {
+      return Optional.of(new Decision.Wait(discovered.describeSeeds()));
     }
     boolean hasForeignSeed =
-        survey.listSeedResults().stream().anyMatch(Result.OtherCluster.class::isInstance)
-            || listAssignments(survey.listSeedPeers()).findAny().isPresent();
+        discovered.listSeedResults().stream().anyMatch(Result.OtherCluster.class::isInstance)
+            || listAssignments(discovered.listSeedPeers()).findAny().isPresent();
     return hasForeignSeed
         ? Optional.of(
             new Decision.Refuse(
                 "the data directory has clusterId="
                     + clusterId.get()
                     + ", does not belong to the cluster of the --join addresses, and is left unchanged: "
-                    + survey.describeSeeds()))
+                    + discovered.describeSeeds()))
         : Optional.empty();
   }
 
@@ -159,17 +160,17 @@ record StartPolicy(
    * Two forced recoveries that were made without knowledge of each other cannot be ordered. The
    * history that runs continues, and a node of the other one keeps its data and stops.
    */
-  private Optional<Decision> checkRecoveries(Survey survey) {
+  private Optional<Decision> checkRecoveries(DiscoveryResult discovered) {
     TermHistory own = log.history();
     if (!own.hasRecovery()
-        || listAssignments(survey.listPeers())
+        || listAssignments(discovered.listPeers())
             .anyMatch(assignment -> own.areRecoveriesKnownTo(assignment.view().history()))) {
       return Optional.empty();
     }
-    if (!survey.isComplete()) {
+    if (!discovered.isComplete()) {
       return Optional.of(new Decision.Wait("checking that no member continues another recovery"));
     }
-    return survey.listPeers().stream()
+    return discovered.listPeers().stream()
         .filter(
             peer ->
                 peer.getAssignment()
@@ -184,43 +185,44 @@ record StartPolicy(
                         + " another"));
   }
 
-  private Decision decideWithoutNodeId(Survey survey, Optional<Membership> view) {
-    if (view.isPresent() && isNamedByJoin(survey, view.get())) {
+  private Decision decideWithoutNodeId(DiscoveryResult discovered, Optional<Membership> view) {
+    if (view.isPresent() && isNamedByJoin(discovered, view.get())) {
       return new Decision.Join(view.get());
     }
     if (!isCandidate()) {
       return new Decision.Wait(
-          "no --join address reports a cluster yet: " + survey.describeSeeds());
+          "no --join address reports a cluster yet: " + discovered.describeSeeds());
     }
-    return findReasonNotToCreate(survey)
+    return findReasonNotToCreate(discovered)
         .<Decision>map(Decision.Wait::new)
         .orElseGet(Decision.CreateCluster::new);
   }
 
-  private Optional<String> findReasonNotToCreate(Survey survey) {
+  private Optional<String> findReasonNotToCreate(DiscoveryResult discovered) {
     // A directory that has a cluster ID can be a copy of one that has created the cluster. Only
     // --bootstrap says that this start is the first, so that seeds which are down are empty.
     boolean isEmpty = identity.isEmpty();
-    if (!survey.isComplete()
+    if (!discovered.isComplete()
         || ((isEmpty || !shouldBootstrap)
-            && !survey.listSeedResults().stream().allMatch(Result.Answered.class::isInstance))) {
+            && !discovered.listSeedResults().stream()
+                .allMatch(Result.Answered.class::isInstance))) {
       return Optional.of(
           (isEmpty
                   ? "--bootstrap"
                   : "without --bootstrap, a directory that is to create its cluster")
               + " waits until every --join address answers: "
-              + survey.describeSeeds());
+              + discovered.describeSeeds());
     }
-    for (Peer seed : survey.listSeedPeers()) {
-      if (mustDeferTo(survey, seed.description())) {
+    for (Peer seed : discovered.listSeedPeers()) {
+      if (mustDeferTo(discovered, seed.description())) {
         return Optional.of(
             "waiting for --join " + seed.address() + " to create or resume the cluster");
       }
     }
-    return describeFormerCluster(survey)
+    return describeFormerCluster(discovered)
         .or(
             () ->
-                survey.listSeedPeers().stream()
+                discovered.listSeedPeers().stream()
                     .filter(_ -> isEmpty)
                     .flatMap(
                         seed ->
@@ -236,7 +238,7 @@ record StartPolicy(
    * Returns why a cluster may still have a member at this address. That also stops the candidates
    * that have this process as a seed.
    */
-  Optional<String> describeFormerCluster(Survey survey) {
+  Optional<String> describeFormerCluster(DiscoveryResult discovered) {
     if (identity.isEmpty() && callingClusterId.isPresent()) {
       return Optional.of(
           "clusterId="
@@ -248,7 +250,7 @@ record StartPolicy(
     }
     return identity.isEmpty() && !hasPingTimeoutElapsed
         ? Optional.of(AWAITING_PING)
-        : findFormerCluster().flatMap(list -> checkClusterHasEnded(survey, list));
+        : findFormerCluster().flatMap(list -> checkClusterHasEnded(discovered, list));
   }
 
   /** Returns the machine's list, unless the directory has been prepared for another cluster. */
@@ -257,9 +259,9 @@ record StartPolicy(
         list -> identity.map(stored -> stored.clusterId().equals(list.clusterId())).orElse(true));
   }
 
-  private Optional<String> checkClusterHasEnded(Survey survey, PeerList list) {
+  private Optional<String> checkClusterHasEnded(DiscoveryResult discovered, PeerList list) {
     List<String> possibleMembers =
-        survey.describePossibleMatches(
+        discovered.describePossibleMatches(
             list.addresses().stream(),
             peer -> peer.clusterId().equals(Optional.of(list.clusterId())));
     return possibleMembers.isEmpty()
@@ -280,25 +282,25 @@ record StartPolicy(
    * candidate among its seeds, unless that one also has it as a seed and has the higher address. So
    * of two candidates of which one names the other, one always defers.
    */
-  private boolean mustDeferTo(Survey survey, Description seed) {
+  private boolean mustDeferTo(DiscoveryResult discovered, Description seed) {
     boolean hasSeedClusterId = seed.clusterId().isPresent();
     if (hasSeedClusterId != identity.isPresent() || seed.candidacy().isEmpty()) {
       return hasSeedClusterId;
     }
     Candidacy other = seed.candidacy().get();
-    return !other.seedProcessIds().contains(survey.getProcessId())
+    return !other.seedProcessIds().contains(discovered.getProcessId())
         || other.peerAddress().toString().compareTo(ownAddress.toString()) <= 0;
   }
 
   private Decision decideForNodeId(
-      Survey survey, Identity stored, Optional<Membership> newestView) {
+      DiscoveryResult discovered, Identity stored, Optional<Membership> newestView) {
     Optional<Location> registration = findRegistration(stored, newestView);
     if (newestView.isPresent() && isRemoved(stored, newestView.get())) {
-      return decideForRemovedNode(survey, stored, newestView.get());
+      return decideForRemovedNode(discovered, stored, newestView.get());
     }
     if (newestView.isEmpty() || registration.isEmpty()) {
       return new Decision.Wait(
-          "no membership view lists nodeId=" + stored.nodeId() + ": " + survey.describeSeeds());
+          "no membership view lists nodeId=" + stored.nodeId() + ": " + discovered.describeSeeds());
     }
     // A node that was stopped before its removal has no view that shows it.
     if (stored.removal() == Removal.REJOIN_REQUESTED && !isMoveConfirmed) {
@@ -306,24 +308,25 @@ record StartPolicy(
           "'turnstile node rejoin' has released nodeId="
               + stored.nodeId()
               + " ('turnstile node confirm-move' keeps it, if it was never removed); ";
-      return isNamedByJoin(survey, newestView.get())
+      return isNamedByJoin(discovered, newestView.get())
           ? new Decision.BecomeReplica(newestView.get(), request + "registering as a new replica")
           : new Decision.Wait(
-              request + "no --join address reports the cluster yet: " + survey.describeSeeds());
+              request + "no --join address reports the cluster yet: " + discovered.describeSeeds());
     }
     return registration.get().peerAddress().equals(ownAddress)
-        ? decideToResume(survey, newestView.get(), registration.get().moveCount())
-        : decideForOtherAddress(survey, stored, newestView.get(), registration.get());
+        ? decideToResume(discovered, newestView.get(), registration.get().moveCount())
+        : decideForOtherAddress(discovered, stored, newestView.get(), registration.get());
   }
 
-  private Decision decideToResume(Survey survey, Membership view, int moveCount) {
+  private Decision decideToResume(DiscoveryResult discovered, Membership view, int moveCount) {
     RollbackCheck check = createRollbackCheck(view);
     return check
-        .findWaitReason(survey)
+        .findWaitReason(discovered)
         .or(() -> check.isOnlyVoter() ? findPossibleOriginal(view) : Optional.empty())
         .filter(_ -> !isMoveConfirmed)
         .<Decision>map(Decision.Wait::new)
-        .orElseGet(() -> new Decision.Resume(view, moveCount, check.findRequiredPosition(survey)));
+        .orElseGet(
+            () -> new Decision.Resume(view, moveCount, check.findRequiredPosition(discovered)));
   }
 
   /**
@@ -358,7 +361,7 @@ record StartPolicy(
    * See {@link RollbackCheck#describeCommitLoss}. Without a move or a mark, a confirmation can only
    * refer to the wait for other members, so it needs no report.
    */
-  Optional<String> describeCommitLoss(Survey survey) {
+  Optional<String> describeCommitLoss(DiscoveryResult discovered) {
     boolean hasMoved =
         identity
                 .flatMap(Identity::location)
@@ -367,8 +370,8 @@ record StartPolicy(
             || compareMachine() == MachineId.Comparison.DIFFERENT;
     return identity
         .filter(stored -> stored.nodeId() != 0 && (hasMoved || log.unreachedMark().isPresent()))
-        .flatMap(_ -> findNewestView(survey))
-        .flatMap(view -> createRollbackCheck(view).describeCommitLoss(survey));
+        .flatMap(_ -> findNewestView(discovered))
+        .flatMap(view -> createRollbackCheck(view).describeCommitLoss(discovered));
   }
 
   private RollbackCheck createRollbackCheck(Membership view) {
@@ -384,7 +387,8 @@ record StartPolicy(
   /**
    * A supervisor's restart does not undo a removal; a copy made while the node was a member joins.
    */
-  private Decision decideForRemovedNode(Survey survey, Identity stored, Membership view) {
+  private Decision decideForRemovedNode(
+      DiscoveryResult discovered, Identity stored, Membership view) {
     boolean isCopy =
         stored
             .location()
@@ -394,17 +398,17 @@ record StartPolicy(
       return new Decision.ExitRemoved();
     }
     return decideForCopy(
-        survey, view, "this data directory is from the removed nodeId=" + stored.nodeId());
+        discovered, view, "this data directory is from the removed nodeId=" + stored.nodeId());
   }
 
   private Decision decideForOtherAddress(
-      Survey survey, Identity stored, Membership view, Location registration) {
-    for (Peer peer : survey.listPeers()) {
+      DiscoveryResult discovered, Identity stored, Membership view, Location registration) {
+    for (Peer peer : discovered.listPeers()) {
       if (peer.getAssignment()
           .filter(assignment -> assignment.nodeId() == stored.nodeId())
           .isPresent()) {
         return decideForCopy(
-            survey,
+            discovered,
             view,
             "this data directory is a copy of nodeId="
                 + stored.nodeId()
@@ -419,7 +423,7 @@ record StartPolicy(
     // that knows of no other can displace none.
     boolean isCloneExcluded =
         machine.hasAddress(previousAddress)
-            || (view.members().size() == 1 && survey.hasNoOtherSeed());
+            || (view.members().size() == 1 && discovered.hasNoOtherSeed());
     boolean isMove =
         isMoveConfirmed
             || stored
@@ -439,7 +443,7 @@ record StartPolicy(
                           ". The directory's log ends at position=%s, but this node had committed position=%s; that command can lose the later commits"
                               .formatted(log.state().last().position(), mark))
                   .orElse("; that loses nothing, unless the directory is an old image or damaged");
-      return isNamedByJoin(survey, view)
+      return isNamedByJoin(discovered, view)
           ? new Decision.BecomeReplica(
               view,
               move
@@ -450,25 +454,27 @@ record StartPolicy(
                   + ", so this data directory has moved or is a copy. A copy becomes a new replica once --join reaches the running cluster. If it "
                   + advice);
     }
-    if (!survey.isComplete() || survey.getResult(previousAddress) instanceof Result.Pending) {
+    if (!discovered.isComplete()
+        || discovered.getResult(previousAddress) instanceof Result.Pending) {
       return new Decision.Wait(move + "; checking that it no longer answers there");
     }
-    return isOnlyVoter(Optional.of(view)) || hasSeedOfCluster(survey, view.clusterId())
-        ? decideToResume(survey, view, registration.moveCount() + 1)
+    return isOnlyVoter(Optional.of(view)) || hasSeedOfCluster(discovered, view.clusterId())
+        ? decideToResume(discovered, view, registration.moveCount() + 1)
         : new Decision.Wait(
-            move + "; --join must name another node of its cluster: " + survey.describeSeeds());
+            move + "; --join must name another node of its cluster: " + discovered.describeSeeds());
   }
 
-  private static Decision decideForCopy(Survey survey, Membership view, String description) {
-    if (isNamedByJoin(survey, view)) {
+  private static Decision decideForCopy(
+      DiscoveryResult discovered, Membership view, String description) {
+    if (isNamedByJoin(discovered, view)) {
       return new Decision.BecomeReplica(view, description + "; registering as a new replica");
     }
     String reason =
         description
             + ". To make it a new replica, name running members in --join (now: "
-            + survey.describeSeeds()
+            + discovered.describeSeeds()
             + "). For a separate cluster with the same data, use 'turnstile backup' and 'turnstile restore --new-cluster'";
-    return survey.hasNoOtherSeed() ? new Decision.Refuse(reason) : new Decision.Wait(reason);
+    return discovered.hasNoOtherSeed() ? new Decision.Refuse(reason) : new Decision.Wait(reason);
   }
 
   /** Returns the node's latest address: the view's, or that of a move that has not committed. */
@@ -505,13 +511,13 @@ record StartPolicy(
     return identity.filter(stored -> voterNodeIds.equals(List.of(stored.nodeId()))).isPresent();
   }
 
-  private static boolean isNamedByJoin(Survey survey, Membership view) {
-    return listAssignments(survey.listSeedPeers())
+  private static boolean isNamedByJoin(DiscoveryResult discovered, Membership view) {
+    return listAssignments(discovered.listSeedPeers())
         .anyMatch(assignment -> assignment.view().clusterId().equals(view.clusterId()));
   }
 
-  private static boolean hasSeedOfCluster(Survey survey, UUID clusterId) {
-    return survey.listSeedPeers().stream()
+  private static boolean hasSeedOfCluster(DiscoveryResult discovered, UUID clusterId) {
+    return discovered.listSeedPeers().stream()
         .anyMatch(seed -> seed.description().clusterId().equals(Optional.of(clusterId)));
   }
 

@@ -10,13 +10,13 @@ import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
 import io.turnstile.log.TermHistory;
+import io.turnstile.membership.identity.DiscoveryProtocol.CallbackResult;
+import io.turnstile.membership.identity.DiscoveryProtocol.Candidacy;
+import io.turnstile.membership.identity.DiscoveryProtocol.Description;
+import io.turnstile.membership.identity.DiscoveryProtocol.NodeIdAssignment;
+import io.turnstile.membership.identity.DiscoveryProtocol.Response;
+import io.turnstile.membership.identity.DiscoveryResult.Result;
 import io.turnstile.membership.identity.Identity.Location;
-import io.turnstile.membership.identity.Survey.Result;
-import io.turnstile.membership.identity.SurveyProtocol.CallbackResult;
-import io.turnstile.membership.identity.SurveyProtocol.Candidacy;
-import io.turnstile.membership.identity.SurveyProtocol.Description;
-import io.turnstile.membership.identity.SurveyProtocol.NodeIdAssignment;
-import io.turnstile.membership.identity.SurveyProtocol.Response;
 import io.turnstile.transport.Address;
 import java.util.ArrayList;
 import java.util.List;
@@ -163,7 +163,7 @@ class StartPolicyTest {
             refusal -> assertThat(refusal.toString()).contains("another clusterId"));
   }
 
-  /** Each candidate surveys at random times, and reads the others' latest seed lists. */
+  /** Each candidate queries its peers at random times, and reads the others' latest seed lists. */
   @Test
   void candidatesWithOneJoinListCreateExactlyOneCluster() {
     for (int seed = 0; seed < 500; seed++) {
@@ -183,11 +183,12 @@ class StartPolicyTest {
         int host = random.nextInt(nodeCount);
         List<Integer> seeds =
             list.stream().filter(other -> other != host || !omitsOwnAddress).toList();
-        var survey =
-            new Survey(host, seeds.stream().map(StartPolicyTest::getAddress).toList(), List.of());
+        var discovered =
+            new DiscoveryResult(
+                host, seeds.stream().map(StartPolicyTest::getAddress).toList(), List.of());
         for (int other : Stream.concat(Stream.of(host), seeds.stream()).toList()) {
           var candidacy = new Candidacy(getAddress(other), seenProcessIds.get(other));
-          survey.setResult(
+          discovered.setResult(
               getAddress(other),
               createAnswer(
                   new Description(
@@ -213,7 +214,7 @@ class StartPolicyTest {
                 false,
                 Optional.empty(),
                 true);
-        if (policy.decideStart(survey) instanceof Decision.CreateCluster
+        if (policy.decideStart(discovered) instanceof Decision.CreateCluster
             && !creators.contains(host)) {
           creators.add(host);
         }
@@ -245,11 +246,12 @@ class StartPolicyTest {
             false,
             Optional.empty(),
             true);
-    var survey = new Survey(1, List.of(getAddress(2)), List.of(getAddress(1), getAddress(2)));
+    var discovered =
+        new DiscoveryResult(1, List.of(getAddress(2)), List.of(getAddress(1), getAddress(2)));
     var self = new Response(describeProcess(1, Optional.of(CLUSTER_ID)), Optional.empty());
-    survey.setResult(getAddress(1), new Result.Answered(self));
-    survey.setResult(getAddress(2), seedResult);
-    return policy.decideStart(survey);
+    discovered.setResult(getAddress(1), new Result.Answered(self));
+    discovered.setResult(getAddress(2), seedResult);
+    return policy.decideStart(discovered);
   }
 
   private static Description describeProcess(long processId, Optional<UUID> clusterId) {
@@ -284,8 +286,8 @@ class StartPolicyTest {
             Optional.empty(),
             true);
     List<Address> seedAddresses = seeds.stream().map(StartPolicyTest::getAddress).toList();
-    var survey =
-        new Survey(
+    var discovered =
+        new DiscoveryResult(
             host,
             seedAddresses,
             Stream.concat(seedAddresses.stream(), policy.listAddressesToCall()).toList());
@@ -299,9 +301,10 @@ class StartPolicyTest {
             Optional.empty(),
             List.of(),
             true);
-    survey.setResult(getAddress(host), new Result.Answered(new Response(self, Optional.empty())));
-    results.forEach((other, result) -> survey.setResult(getAddress(other), result));
-    return policy.decideStart(survey);
+    discovered.setResult(
+        getAddress(host), new Result.Answered(new Response(self, Optional.empty())));
+    results.forEach((other, result) -> discovered.setResult(getAddress(other), result));
+    return policy.decideStart(discovered);
   }
 
   private static StartPolicy.LocalLog createLog(boolean isCurrent) {

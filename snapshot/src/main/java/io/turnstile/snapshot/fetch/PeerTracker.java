@@ -8,7 +8,7 @@ import io.turnstile.snapshot.SnapshotProtocol.Grant;
 import io.turnstile.snapshot.SnapshotProtocol.GroupId;
 import io.turnstile.snapshot.TransferContext;
 import io.turnstile.snapshot.tracker.ChunkTracker;
-import io.turnstile.snapshot.tracker.SeedDurations;
+import io.turnstile.snapshot.tracker.InitialTransferDurations;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -54,7 +54,7 @@ final class PeerTracker {
             download.getChunkCount(),
             download.getManifest().sourceNodeId(),
             context.environment().getRandom(),
-            new SeedDurations(),
+            new InitialTransferDurations(),
             _ -> false);
     lastPollNanos = context.getNowNanos() - POLL_PERIOD.toNanos();
   }

@@ -47,7 +47,7 @@ final class SourceSession {
   private final BitSet grantedChunks = new BitSet();
 
   /** Those of {@link #grantedChunks} that other joiners wait for. */
-  private final BitSet seedChunks = new BitSet();
+  private final BitSet initialTransferChunks = new BitSet();
 
   // The next report.
   private final BitSet neededChunks = new BitSet();
@@ -100,7 +100,7 @@ final class SourceSession {
 
   /** Returns whether other joiners wait to fetch a granted chunk from this one. */
   boolean isAwaitedByOthers(int chunkIndex) {
-    return seedChunks.get(chunkIndex);
+    return initialTransferChunks.get(chunkIndex);
   }
 
   /** Returns the round trip to the source without any time in queues, or zero if it is unknown. */
@@ -121,15 +121,15 @@ final class SourceSession {
     }
     grantedChunks.set(chunkIndex);
     neededChunks.clear(chunkIndex);
-    seedChunks.set(chunkIndex, run.isSeed() || isEarlySeed(run));
+    initialTransferChunks.set(chunkIndex, run.isInitialTransfer() || isEarlyInitialTransfer(run));
     return true;
   }
 
   /**
-   * The source knows only the joiners that have claimed, so it grants no seeds to the first. The
-   * others would read those chunks from this node's disk. See journal/shared-disk.md.
+   * The source knows only the joiners that have claimed, so it grants no initial transfers to the
+   * first. The others would read those chunks from this node's disk. See journal/shared-disk.md.
    */
-  private boolean isEarlySeed(GrantedRun run) {
+  private boolean isEarlyInitialTransfer(GrantedRun run) {
     return run.holderNodeId() == download.getManifest().sourceNodeId()
         && exclusiveChunkCount++ < MAX_EARLY_SEED_COUNT
         && receiver.hasOtherJoiners();
@@ -139,7 +139,7 @@ final class SourceSession {
   void releaseChunk(int chunkIndex) {
     grantedChunks.clear(chunkIndex);
     hasUrgentReport |= isAwaitedByOthers(chunkIndex) && download.isStored(chunkIndex);
-    seedChunks.clear(chunkIndex);
+    initialTransferChunks.clear(chunkIndex);
     reportChunk(chunkIndex);
   }
 

@@ -9,7 +9,7 @@ import io.turnstile.snapshot.SnapshotManifest;
 import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.snapshot.TransferContext;
 import io.turnstile.snapshot.tracker.ChunkTracker;
-import io.turnstile.snapshot.tracker.SeedDurations;
+import io.turnstile.snapshot.tracker.InitialTransferDurations;
 import io.turnstile.storage.CheckpointFile;
 import io.turnstile.storage.Store;
 import io.turnstile.transport.FileSlice;
@@ -41,7 +41,7 @@ final class SnapshotLease {
   private final LogPosition minimumPosition;
   private final Path directory;
   private final long createdNanos;
-  private final SeedDurations seedDurations;
+  private final InitialTransferDurations initialTransferDurations;
 
   /**
    * Keeps the log for joiners that arrive within the sharing window and start their tail at this
@@ -64,9 +64,9 @@ final class SnapshotLease {
       Path snapshotsDirectory,
       SnapshotProtocol.OpenRequest request,
       Cursor appliedCursor,
-      SeedDurations seedDurations) {
+      InitialTransferDurations initialTransferDurations) {
     this.context = context;
-    this.seedDurations = seedDurations;
+    this.initialTransferDurations = initialTransferDurations;
     transfer = context.transfer();
     snapshotId = transfer.environment().generateUuid();
     shardIndex = request.shardIndex();
@@ -214,7 +214,7 @@ final class SnapshotLease {
             chunks.getChunkCount(),
             nodeId,
             transfer.environment().getRandom(),
-            seedDurations,
+            initialTransferDurations,
             chunkIndex ->
                 chunks.getChunk(chunkIndex).lengthBytes() >= manifest.chunkSizeBytes() / 4));
   }

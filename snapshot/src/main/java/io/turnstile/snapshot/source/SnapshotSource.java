@@ -14,7 +14,7 @@ import io.turnstile.snapshot.SnapshotProtocol.Offer;
 import io.turnstile.snapshot.SnapshotProtocol.OpenRequest;
 import io.turnstile.snapshot.SnapshotProtocol.OpenResponse;
 import io.turnstile.snapshot.TransferContext;
-import io.turnstile.snapshot.tracker.SeedDurations;
+import io.turnstile.snapshot.tracker.InitialTransferDurations;
 import io.turnstile.storage.CheckpointFile;
 import io.turnstile.storage.ReadView;
 import io.turnstile.storage.ShardException;
@@ -50,7 +50,7 @@ public final class SnapshotSource {
   private final Store.Listener damageListener;
   private final Path snapshotsDirectory;
 
-  private final SeedDurations seedDurations = new SeedDurations();
+  private final InitialTransferDurations initialTransferDurations = new InitialTransferDurations();
 
   /** In order of creation. */
   private final Map<UUID, SnapshotLease> leases = new LinkedHashMap<>();
@@ -190,7 +190,11 @@ public final class SnapshotSource {
             .orElseGet(
                 () ->
                     new SnapshotLease(
-                        context, snapshotsDirectory, request, appliedCursor, seedDurations));
+                        context,
+                        snapshotsDirectory,
+                        request,
+                        appliedCursor,
+                        initialTransferDurations));
     leases.put(lease.getSnapshotId(), lease);
     lease.renew(false);
     // The view is read after the checkpoint, which can follow a finalization.
@@ -363,7 +367,7 @@ public final class SnapshotSource {
       lease.deleteSnapshot();
     }
     if (leases.isEmpty()) {
-      seedDurations.clearDurations();
+      initialTransferDurations.clearDurations();
     }
   }
 }

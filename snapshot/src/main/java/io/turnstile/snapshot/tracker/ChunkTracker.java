@@ -17,11 +17,11 @@ import java.util.random.RandomGenerator;
 /**
  * Knows which receiver needs and holds which chunk of one snapshot, and answers their claims.
  *
- * <p>A chunk enters a group once, as a <em>seed</em> for a joiner that is not behind and that few
- * others wait for. They fetch it from there, so fast machines upload for slow ones. The first group
- * of a zone gets its seeds from the source, and each other group from its parent. A claim therefore
- * involves two groups, whatever the number of joiners. Not thread-safe. See
- * journal/chunk-distribution.md and journal/copy-groups.md.
+ * <p>A chunk enters a group once, as an <em>initial transfer</em> for a joiner that is not behind
+ * and that few others wait for. They fetch it from there, so fast machines upload for slow ones.
+ * The first group of a zone gets its initial transfers from the source, and each other group from
+ * its parent. A claim therefore involves two groups, whatever the number of joiners. Not
+ * thread-safe. See journal/chunk-distribution.md and journal/copy-groups.md.
  */
 public final class ChunkTracker {
   /** The usual size of a table file. */
@@ -30,7 +30,7 @@ public final class ChunkTracker {
   private final int chunkCount;
   private final int sourceNodeId;
   private final RandomGenerator random;
-  private final SeedDurations seedDurations;
+  private final InitialTransferDurations initialTransferDurations;
   private final IntPredicate isLargeChunk;
   private final Map<Integer, ReceiverSession> sessions = new HashMap<>();
 
@@ -45,9 +45,9 @@ public final class ChunkTracker {
       int chunkCount,
       int sourceNodeId,
       RandomGenerator random,
-      SeedDurations seedDurations,
+      InitialTransferDurations initialTransferDurations,
       IntPredicate isLargeChunk) {
-    this.seedDurations = seedDurations;
+    this.initialTransferDurations = initialTransferDurations;
     this.isLargeChunk = isLargeChunk;
     this.chunkCount = chunkCount;
     this.sourceNodeId = sourceNodeId;
@@ -112,11 +112,12 @@ public final class ChunkTracker {
             chunkIndex -> {
               session.neededChunks.clear(chunkIndex);
               group.addStoredChunk(session, chunkIndex, nowNanos);
-              var _ = group.seeds.recordStored(session.receiverId, chunkIndex, nowNanos);
+              var _ = group.initialTransfers.recordStored(session.receiverId, chunkIndex, nowNanos);
               var duration =
-                  group.zone.seeds.recordStored(session.receiverId, chunkIndex, nowNanos);
+                  group.zone.initialTransfers.recordStored(
+                      session.receiverId, chunkIndex, nowNanos);
               if (duration.isPresent() && session.receiverId > 0 && isLargeChunk.test(chunkIndex)) {
-                seedDurations.recordDuration(duration.getAsLong());
+                initialTransferDurations.recordDuration(duration.getAsLong());
               }
             });
   }
@@ -149,13 +150,13 @@ public final class ChunkTracker {
       List<ReceiverSession> holders = group.listHolders(demand.excludedNodeIds());
       BitSet offeredChunks = group.extractStoredChunks(remainingChunks, holders);
       grant.addRelayedRuns(
-          offeredChunks, _ -> true, holders, demand.chunkCount(), /* areSeeds= */ false);
+          offeredChunks, _ -> true, holders, demand.chunkCount(), /* areInitialTransfers= */ false);
       boolean isRateLimited =
           grant.getFreeCount() > 0
               && demand.offeredCount() <= windows.getMaxOfferedCount()
               && !remainingChunks.isEmpty()
-              && group.admitSeedDemand(session, nowNanos)
-              && !addSeeds(tryReserveUpload);
+              && group.admitInitialTransferDemand(session, nowNanos)
+              && !addInitialTransfers(tryReserveUpload);
       grant
           .getRuns()
           .forEach(run -> session.neededChunks.clear(run.firstChunkIndex(), run.getEndIndex()));
@@ -169,7 +170,7 @@ public final class ChunkTracker {
      * A group whose parent cannot feed it acts like the first: it takes what any group of the zone
      * holds, and the rest from the source. Returns false if {@code tryReserveUpload} has refused.
      */
-    private boolean addSeeds(IntPredicate tryReserveUpload) {
+    private boolean addInitialTransfers(IntPredicate tryReserveUpload) {
       Optional<ReceiverGroup> parent = zone.findParent(group);
       parent.ifPresent(this::addImports);
       if (parent.isPresent() && parent.get().canFeedChildren(nowNanos)) {
@@ -195,22 +196,24 @@ public final class ChunkTracker {
       int firstRunIndex = grant.getRuns().size();
       grant.addRelayedRuns(
           other.extractStoredChunks(remainingChunks, holders),
-          chunkIndex -> group.seeds.needsSeed(session.receiverId, chunkIndex, _ -> 0, nowNanos),
+          chunkIndex ->
+              group.initialTransfers.needsInitialTransfer(
+                  session.receiverId, chunkIndex, _ -> 0, nowNanos),
           holders,
           windows.getImportSize() - importCount,
-          /* areSeeds= */ true);
+          /* areInitialTransfers= */ true);
       for (GrantedRun run : grant.getRuns().subList(firstRunIndex, grant.getRuns().size())) {
         for (int chunkIndex = run.firstChunkIndex(); chunkIndex < run.getEndIndex(); chunkIndex++) {
-          group.seeds.recordGrant(session.receiverId, chunkIndex, nowNanos);
+          group.initialTransfers.recordGrant(session.receiverId, chunkIndex, nowNanos);
         }
       }
     }
 
     private boolean addUploads(IntPredicate tryReserveUpload) {
-      boolean areSeeds = zone.hasSeveralReceivers();
+      boolean areInitialTransfers = zone.hasSeveralReceivers();
       int windowSize =
-          areSeeds || (session.receiverId > 0 && zones.size() > 1)
-              ? Math.min(seedDurations.getMaxWindowSize(), windows.getSourceSize())
+          areInitialTransfers || (session.receiverId > 0 && zones.size() > 1)
+              ? Math.min(initialTransferDurations.getMaxWindowSize(), windows.getSourceSize())
               : windows.getExclusiveSourceSize();
       boolean isAllowed = true;
       while (isAllowed && !remainingChunks.isEmpty()) {
@@ -225,17 +228,18 @@ public final class ChunkTracker {
         int endIndex = startIndex;
         while (endIndex - startIndex < maxLength
             && remainingChunks.get(endIndex)
-            && zone.seeds.needsSeed(
+            && zone.initialTransfers.needsInitialTransfer(
                 session.receiverId, endIndex, this::getQueueTimeoutNanos, nowNanos)) {
           isAllowed = tryReserveUpload.test(endIndex);
           if (!isAllowed) {
             break;
           }
-          zone.seeds.recordGrant(session.receiverId, endIndex++, nowNanos);
+          zone.initialTransfers.recordGrant(session.receiverId, endIndex++, nowNanos);
         }
         remainingChunks.clear(startIndex, Math.max(endIndex, startIndex + 1));
         if (endIndex > startIndex) {
-          grant.addRun(new GrantedRun(startIndex, endIndex - startIndex, sourceNodeId, areSeeds));
+          grant.addRun(
+              new GrantedRun(startIndex, endIndex - startIndex, sourceNodeId, areInitialTransfers));
           session.isAwaitingSource = true;
           uploadCount += endIndex - startIndex;
           uploadRunCount++;
@@ -248,7 +252,7 @@ public final class ChunkTracker {
     private long getQueueTimeoutNanos(int receiverId) {
       ReceiverSession receiver = sessions.get(receiverId);
       return receiver != null && receiver.isAwaitingSource && receiver.isClaiming(nowNanos)
-          ? seedDurations.getTimeoutNanos()
+          ? initialTransferDurations.getTimeoutNanos()
           : 0;
     }
 

@@ -69,7 +69,7 @@ final class GrantBuilder {
       IntPredicate isAllowed,
       List<ReceiverSession> holders,
       int maxCount,
-      boolean areSeeds) {
+      boolean areInitialTransfers) {
     int minFreeCount = Math.max(0, freeCount - maxCount);
     if (freeCount <= minFreeCount || candidates.isEmpty()) {
       return;
@@ -115,7 +115,9 @@ final class GrantBuilder {
       }
       candidates.clear(startIndex, endIndex);
       freeLinkCounts[holderIndex] -= endIndex - startIndex;
-      addRun(new GrantedRun(startIndex, endIndex - startIndex, holder.receiverId, areSeeds));
+      addRun(
+          new GrantedRun(
+              startIndex, endIndex - startIndex, holder.receiverId, areInitialTransfers));
     }
   }
 

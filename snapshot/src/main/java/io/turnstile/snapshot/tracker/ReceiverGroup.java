@@ -17,7 +17,7 @@ final class ReceiverGroup {
   final int index;
 
   /** The chunks that are on their way from other groups. */
-  final PendingSeeds seeds = new PendingSeeds();
+  final PendingInitialTransfers initialTransfers = new PendingInitialTransfers();
 
   private final List<ReceiverSession> sessions = new ArrayList<>();
 
@@ -26,14 +26,14 @@ final class ReceiverGroup {
 
   private long lastGrowthNanos;
 
-  /** When a receiver that was not congested last asked for seeds. */
-  private long lastSeedDemandNanos;
+  /** When a receiver that was not congested last asked for initial transfers. */
+  private long lastInitialTransferDemandNanos;
 
   ReceiverGroup(ReceiverZone zone, int index, long nowNanos) {
     this.zone = zone;
     this.index = index;
     lastGrowthNanos = nowNanos;
-    lastSeedDemandNanos = nowNanos;
+    lastInitialTransferDemandNanos = nowNanos;
   }
 
   int getSize() {
@@ -88,14 +88,14 @@ final class ReceiverGroup {
   }
 
   /**
-   * Records that {@code session} asks for seeds, and returns whether it may have some. A congested
-   * relay leaves them to the others, unless all that ask are congested.
+   * Records that {@code session} asks for initial transfers, and returns whether it may have some.
+   * A congested relay leaves them to the others, unless all that ask are congested.
    */
-  boolean admitSeedDemand(ReceiverSession session, long nowNanos) {
+  boolean admitInitialTransferDemand(ReceiverSession session, long nowNanos) {
     if (isCongested(session, nowNanos)) {
-      return nowNanos - lastSeedDemandNanos >= CLAIM_VALIDITY_NANOS;
+      return nowNanos - lastInitialTransferDemandNanos >= CLAIM_VALIDITY_NANOS;
     }
-    lastSeedDemandNanos = nowNanos;
+    lastInitialTransferDemandNanos = nowNanos;
     return true;
   }
 

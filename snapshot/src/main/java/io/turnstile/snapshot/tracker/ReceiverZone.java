@@ -12,7 +12,7 @@ final class ReceiverZone {
   private static final int CHILD_COUNT = 2;
 
   /** The chunks that are on their way from the source. */
-  final PendingSeeds seeds = new PendingSeeds();
+  final PendingInitialTransfers initialTransfers = new PendingInitialTransfers();
 
   /** The union of the stored chunks of the groups. */
   final BitSet storedChunks = new BitSet();

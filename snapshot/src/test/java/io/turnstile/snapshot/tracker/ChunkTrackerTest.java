@@ -29,7 +29,8 @@ class ChunkTrackerTest {
 
   private final Random random = new Random(1);
   private final ChunkTracker tracker =
-      new ChunkTracker(CHUNK_COUNT, SOURCE_NODE_ID, random, new SeedDurations(), _ -> true);
+      new ChunkTracker(
+          CHUNK_COUNT, SOURCE_NODE_ID, random, new InitialTransferDurations(), _ -> true);
   private long nowNanos;
   private boolean hasBudget = true;
 
@@ -160,7 +161,7 @@ class ChunkTrackerTest {
       receiver.claimChunks(0);
       receivers.add(receiver);
     }
-    Map<GroupId, Integer> seedCounts = new HashMap<>();
+    Map<GroupId, Integer> initialTransferCounts = new HashMap<>();
     for (int i = 0; i < 100_000; i++) {
       nowNanos += 10_000;
       Receiver receiver = receivers.get(random.nextInt(receivers.size()));
@@ -168,7 +169,7 @@ class ChunkTrackerTest {
       Answer grant = receiver.claimChunks(random.nextInt(16));
       for (int chunkIndex : grant.fromSource()) {
         assertThat(groupId.index()).isZero();
-        seedCounts.merge(groupId, 1, Integer::sum);
+        initialTransferCounts.merge(groupId, 1, Integer::sum);
         receiver.storeChunk(chunkIndex);
       }
       for (GrantedChunk chunk : grant.relayed()) {
@@ -177,13 +178,13 @@ class ChunkTrackerTest {
         if (!holder.groupId.equals(groupId)) {
           assertThat(holder.groupId)
               .isEqualTo(new GroupId(groupId.zone(), (groupId.index() - 1) / 2));
-          seedCounts.merge(groupId, 1, Integer::sum);
+          initialTransferCounts.merge(groupId, 1, Integer::sum);
         }
         receiver.storeChunk(chunk.chunkIndex());
       }
     }
     assertThat(receivers).allMatch(receiver -> receiver.storedChunks.cardinality() == CHUNK_COUNT);
-    assertThat(seedCounts.values()).hasSize(10).containsOnly(CHUNK_COUNT);
+    assertThat(initialTransferCounts.values()).hasSize(10).containsOnly(CHUNK_COUNT);
   }
 
   @Test

@@ -66,7 +66,8 @@ final class TrackerBenchmark {
     boolean hasExclusions = Boolean.parseBoolean(arguments[2]);
     var random = new SplittableRandom(1);
     var tracker =
-        new ChunkTracker(chunkCount, SOURCE_NODE_ID, random, new SeedDurations(), _ -> true);
+        new ChunkTracker(
+            chunkCount, SOURCE_NODE_ID, random, new InitialTransferDurations(), _ -> true);
     List<Joiner> joiners = IntStream.range(0, joinerCount).mapToObj(Joiner::new).toList();
     long claimCount = 0;
     long trackerNanos = 0;

@@ -47,7 +47,7 @@ public final class LeaseMonitor {
     // A stale snapshot only delays an observation, and so needs no validation.
     try (Transaction transaction =
         InternalTransactions.await(manager.begin(new Freshness.Validated(LogPosition.ZERO)))) {
-      Map<UUID, Long> renewalIds = LockTable.readRenewalIds(transaction);
+      Map<UUID, Long> renewalIds = StoredLocks.readRenewalIds(transaction);
       observations.keySet().retainAll(renewalIds.keySet());
       renewalIds.forEach(this::observeLease);
     }

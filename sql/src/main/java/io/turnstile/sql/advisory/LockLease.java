@@ -83,14 +83,14 @@ final class LockLease {
     return end.getCount() == 0;
   }
 
-  LockTable.Outcome request(Lock lock, boolean shouldRecordWait) {
+  StoredLocks.Outcome request(Lock lock, boolean shouldRecordWait) {
     boolean isStored = !locks.isEmpty();
     long requestNanos = monitor.getNowNanos();
     long requestEpochMillis = System.currentTimeMillis();
     // First, so that a renewal either conflicts with the grant or does not release the lock.
     boolean wasUncertain = uncertainLocks.remove(lock) != null;
     isWaiting = shouldRecordWait;
-    LockTable.Outcome outcome;
+    StoredLocks.Outcome outcome;
     try {
       outcome =
           run(statementInterruption, table -> table.request(lock, isStored, shouldRecordWait));
@@ -110,13 +110,13 @@ final class LockLease {
       }
       throw e;
     }
-    isWaiting = shouldRecordWait && outcome == LockTable.Outcome.BLOCKED;
-    if (wasUncertain && outcome != LockTable.Outcome.GRANTED) {
+    isWaiting = shouldRecordWait && outcome == StoredLocks.Outcome.BLOCKED;
+    if (wasUncertain && outcome != StoredLocks.Outcome.GRANTED) {
       uncertainLocks.put(lock, new Object());
     }
-    if (outcome == LockTable.Outcome.REVOKED) {
+    if (outcome == StoredLocks.Outcome.REVOKED) {
       end.countDown();
-    } else if (outcome == LockTable.Outcome.GRANTED && locks.add(lock) && !isStored) {
+    } else if (outcome == StoredLocks.Outcome.GRANTED && locks.add(lock) && !isStored) {
       extendExpiry(requestNanos, requestEpochMillis);
       Thread.startVirtualThread(this::renewUntilEnd);
     }
@@ -180,7 +180,7 @@ final class LockLease {
 
   /** Returns whether the lease has existed until this call. */
   boolean confirmExistence() {
-    if (!hasEnded() && !run(statementInterruption, LockTable::readFence)) {
+    if (!hasEnded() && !run(statementInterruption, StoredLocks::readFence)) {
       end.countDown();
     }
     return !hasEnded();
@@ -264,18 +264,18 @@ final class LockLease {
     } while (monitor.getNowNanos() - startNanos < DELETION_TIMEOUT.toNanos());
   }
 
-  private void deleteLease(LockTable table) {
+  private void deleteLease(StoredLocks table) {
     uncertainLocks.keySet().forEach(table::release);
     table.deleteLease(id);
   }
 
   private <T> T run(
-      Supplier<@Nullable SqlException> interruption, Function<LockTable, T> operation) {
+      Supplier<@Nullable SqlException> interruption, Function<StoredLocks, T> operation) {
     return InternalTransactions.runWithProtectionTimeout(
         manager, interruption, transaction -> operation.apply(openTable(transaction)));
   }
 
-  private LockTable openTable(Transaction transaction) {
-    return new LockTable(transaction, id, monitor);
+  private StoredLocks openTable(Transaction transaction) {
+    return new StoredLocks(transaction, id, monitor);
   }
 }

@@ -43,7 +43,7 @@ public record LockRows(
     AtomicInteger skippedCountEstimate,
     Optional<SharedScan> sharedScan)
     implements PlanNode {
-  private static final int MIN_SPARE_CANDIDATE_COUNT = 16;
+  private static final int MIN_EXTRA_CANDIDATE_COUNT = 16;
   private static final int MAX_BATCH_SIZE = 8192;
 
   /** A smaller batch stays in memory while it waits, even under memory pressure. */
@@ -297,14 +297,14 @@ public record LockRows(
     private Optional<SharedScan.Cursor> sharedCursor = Optional.empty();
 
     /** How many more candidates than it needs the next request lists. */
-    private int spareCount;
+    private int extraCandidateCount;
 
     SkippingCursor(Frame frame, PhantomCheck phantoms) {
       super(frame);
       this.phantoms = phantoms;
       keyMemory = new MemoryReservation(frame);
-      spareCount =
-          isInputVolatile ? 0 : MIN_SPARE_CANDIDATE_COUNT + skippedCountEstimate.get() * 3 / 2;
+      extraCandidateCount =
+          isInputVolatile ? 0 : MIN_EXTRA_CANDIDATE_COUNT + skippedCountEstimate.get() * 3 / 2;
     }
 
     @Override
@@ -320,7 +320,7 @@ public record LockRows(
 
     @Override
     int lockBatch(int count) {
-      int batchSize = Math.min(count + spareCount, MAX_BATCH_SIZE);
+      int batchSize = Math.min(count + extraCandidateCount, MAX_BATCH_SIZE);
       readCandidates(batchSize, count);
       List<byte[]> keys = listKeys(batchSize);
       Transaction.Selection selection =
@@ -348,7 +348,7 @@ public record LockRows(
       lockedRows.reversed().forEach(candidates::addFirst);
       sharedCursor.ifPresent(shared -> shared.publishProgress(keys.get(passedCount - 1)));
       if (!isFilled) {
-        spareCount = Math.min(spareCount * 2, MAX_BATCH_SIZE);
+        extraCandidateCount = Math.min(extraCandidateCount * 2, MAX_BATCH_SIZE);
       }
       return lockedRows.size();
     }

@@ -10,8 +10,8 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.SqlStatement;
 import io.turnstile.sql.StatementDescription;
-import io.turnstile.sql.StatementRepeater;
 import io.turnstile.sql.StatementResult;
+import io.turnstile.sql.StatementRetryLoop;
 import io.turnstile.sql.access.FileRole;
 import io.turnstile.sql.access.Identity;
 import io.turnstile.sql.access.Privilege;
@@ -55,15 +55,15 @@ final class CommandExecutor {
   private final Settings settings;
   private final TransactionBlock block;
   private final NamedStatements namedStatements;
-  private final ClientConnection client;
-  private final StepRunner steps;
+  private final SessionConnection client;
+  private final StatementStepRunner steps;
 
   CommandExecutor(
       SqlEngine engine,
       StatementContext context,
       TransactionBlock block,
       NamedStatements namedStatements,
-      ClientConnection client) {
+      SessionConnection client) {
     this.namedStatements = namedStatements;
     this.engine = engine;
 
@@ -71,14 +71,14 @@ final class CommandExecutor {
     this.block = block;
     this.client = client;
     settings = context.getSettings();
-    steps = new StepRunner(context, block, client);
+    steps = new StatementStepRunner(context, block, client);
     context.setLaterStepRunner(steps::runLaterStep);
   }
 
   StatementDescription describe(Command command, List<SqlType> declaredTypes) {
     if (command instanceof Command.Engine(SqlStatement statement) && !statement.isSchemaChange()) {
       Transaction transaction = steps.getTransaction(statement, false);
-      return StatementRepeater.runStep(
+      return StatementRetryLoop.runStep(
           transaction,
           context,
           () -> statement.withLiteralZone(context.getTimeZone()).describe(transaction, context));
@@ -302,9 +302,9 @@ final class CommandExecutor {
     context.markDataModified();
     Transaction transaction = block.getWriteTransaction();
     transaction.startStatement(copy.tableName().hashCode());
-    StatementRepeater.lockLostAccesses(transaction, context);
+    StatementRetryLoop.lockLostAccesses(transaction, context);
     try (RowInserter inserter =
-        StatementRepeater.runStep(
+        StatementRetryLoop.runStep(
             transaction,
             context,
             () ->
@@ -673,7 +673,7 @@ final class CommandExecutor {
 
   private <T> T readCatalog(Function<Catalog, T> reader) {
     Transaction transaction = block.getReadTransaction();
-    return StatementRepeater.runStep(
+    return StatementRetryLoop.runStep(
         transaction, context, () -> reader.apply(new Catalog(transaction)));
   }
 

@@ -126,7 +126,7 @@ public final class SessionFactory {
 
   /** Opens a session whose default settings are {@code startupSettings}. */
   public Session openSession(
-      Identity.Login login, Map<String, String> startupSettings, ClientConnection client) {
+      Identity.Login login, Map<String, String> startupSettings, SessionConnection client) {
     var access = new SessionAccess(engine.getAccessControl(), login);
     var settings =
         new Settings(

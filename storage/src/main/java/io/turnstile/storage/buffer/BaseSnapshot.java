@@ -75,7 +75,7 @@ final class BaseSnapshot {
   }
 
   /** Takes over the first reference to {@code buffer}, which is now the active one. */
-  void addBuffer(RecordBuffer buffer, BufferPool pool) {
+  void addBuffer(RecordBuffer buffer, ArrayPool pool) {
     bufferReferences.add(new ReferenceCount(() -> pool.releaseBuffer(buffer)));
   }
 

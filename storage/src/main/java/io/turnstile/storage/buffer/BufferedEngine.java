@@ -69,7 +69,7 @@ final class BufferedEngine implements ShardEngine {
   private record Layers(BufferVersion active, BufferVersion frozen, BaseSnapshot base) {}
 
   private final BaseEngine database;
-  private final BufferPool pool;
+  private final ArrayPool pool;
 
   private final Executor drainExecutor;
   private final RowPageCache pageCache;
@@ -95,7 +95,7 @@ final class BufferedEngine implements ShardEngine {
   private KeyGaps drainedGaps = new KeyGaps();
 
   BufferedEngine(
-      BaseEngine database, BufferPool pool, RowPageCache pageCache, Executor drainExecutor) {
+      BaseEngine database, ArrayPool pool, RowPageCache pageCache, Executor drainExecutor) {
     this.pageCache = pageCache;
     this.database = database;
     this.pool = pool;
@@ -109,7 +109,7 @@ final class BufferedEngine implements ShardEngine {
     EncodedMutations points = selectPointMutations(mutations);
     int rangeCount = mutations.size() - points.size();
     int bufferBytes = pool.getBufferBytes();
-    if (!BufferPool.fitsEmptyBuffer(points, bufferBytes)
+    if (!ArrayPool.fitsEmptyBuffer(points, bufferBytes)
         || (rangeCount > 0 && !canDefer(points, rangeCount, bufferBytes))) {
       writeUnbuffered(mutations, points, state);
       return;

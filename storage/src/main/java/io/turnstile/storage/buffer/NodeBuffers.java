@@ -6,7 +6,7 @@ import java.util.function.IntSupplier;
 
 /** The memory that the buffered engines of one node share. Thread-safe. */
 public final class NodeBuffers {
-  private final BufferPool pool;
+  private final ArrayPool pool;
   private final RowPageCache.Budget pageBudget;
   private final Executor drainExecutor;
 
@@ -20,7 +20,7 @@ public final class NodeBuffers {
       long budgetBytes, IntSupplier openShardCount, Executor drainExecutor, long hashSeed) {
     this.drainExecutor = drainExecutor;
     pageBudget = new RowPageCache.Budget(getPageCacheBytes(budgetBytes));
-    pool = new BufferPool(budgetBytes, openShardCount, hashSeed);
+    pool = new ArrayPool(budgetBytes, openShardCount, hashSeed);
   }
 
   /** Returns the heap that cached pages take beside write buffers of {@code budgetBytes}. */

@@ -20,9 +20,9 @@ public final class SortedRecords {
   private final byte[] records;
   private final SortedRun run;
   private final int maxSizeBytes;
-  private final BufferPool pool;
+  private final ArrayPool pool;
 
-  SortedRecords(BufferVersion buffer, int startOffset, BufferPool pool) {
+  SortedRecords(BufferVersion buffer, int startOffset, ArrayPool pool) {
     this.pool = pool;
     records = buffer.buffer().getRecords();
     run = buffer.sortRecordsFrom(startOffset);

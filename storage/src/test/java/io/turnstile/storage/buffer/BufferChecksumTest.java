@@ -14,7 +14,7 @@ final class BufferChecksumTest {
   private static final byte[] KEY = {0x15, 16, 0x15, 1};
   private static final byte[] DELETED_KEY = {0x15, 16, 0x15, 2};
 
-  private final BufferPool pool = new BufferPool(1 << 20, () -> 1, 7);
+  private final ArrayPool pool = new ArrayPool(1 << 20, () -> 1, 7);
   private final RecordBuffer buffer = pool.acquireBuffer(pool.getBufferBytes());
 
   @Test

@@ -78,7 +78,7 @@ final class RowPageCacheTest {
   private final AtomicLong usedBytes = new AtomicLong();
   private final RowPageCache cache =
       new RowPageCache(new RowPageCache.Budget(BUDGET_BYTES, usedBytes));
-  private final BufferPool pool = new BufferPool(8 << 20, () -> 1, 7);
+  private final ArrayPool pool = new ArrayPool(8 << 20, () -> 1, 7);
   private int baseReadCount;
 
   @ParameterizedTest(name = "seed={0}")

@@ -19,7 +19,7 @@ import io.turnstile.transaction.TransactionException.Reason;
 import io.turnstile.transaction.contention.LockChains;
 import io.turnstile.transaction.readindex.ReadIndexRounds;
 import io.turnstile.transaction.snapshot.ReadGate;
-import io.turnstile.transaction.snapshot.SnapshotSource;
+import io.turnstile.transaction.snapshot.SnapshotProvider;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -499,7 +499,7 @@ public final class CommitClient implements SessionClient.Listener {
         && pending.recoveryCount != ANY_RECOVERY_COUNT
         && pending.recoveryCount != sessionRecoveryCount) {
       sendQueue.removeFirst(pending);
-      pending.outcome.completeExceptionally(SnapshotSource.createRecoveryConflict());
+      pending.outcome.completeExceptionally(SnapshotProvider.createRecoveryConflict());
     }
     return pending;
   }

@@ -9,7 +9,7 @@ import io.turnstile.sequencer.protocol.Outcome;
 import io.turnstile.transaction.OriginContext;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionException.Reason;
-import io.turnstile.transaction.snapshot.SnapshotSource;
+import io.turnstile.transaction.snapshot.SnapshotProvider;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -79,7 +79,8 @@ final class CommitResolver {
     List<PendingOperation> discardedCommits = unresolved.stream().filter(isDiscarded).toList();
     unresolved.removeIf(isDiscarded);
     discardedCommits.forEach(
-        pending -> pending.outcome.completeExceptionally(SnapshotSource.createRecoveryConflict()));
+        pending ->
+            pending.outcome.completeExceptionally(SnapshotProvider.createRecoveryConflict()));
     // The start cursors of different histories are not comparable.
     Map<Long, List<PendingOperation>> commitsByRecoveryCount =
         unresolved.stream()

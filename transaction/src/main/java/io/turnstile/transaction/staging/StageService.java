@@ -8,7 +8,7 @@ import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.OriginContext;
 import io.turnstile.transaction.attempt.CommitPlan;
 import io.turnstile.transaction.snapshot.Keys;
-import io.turnstile.transaction.snapshot.SnapshotSource;
+import io.turnstile.transaction.snapshot.SnapshotProvider;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,7 +59,7 @@ public final class StageService {
   private record Activity(long takeoverCount, Optional<ByteBuffer> heartbeat) {}
 
   private final OriginContext context;
-  private final SnapshotSource snapshots;
+  private final SnapshotProvider snapshots;
   private final SystemCommits commits;
   private final RandomGenerator random;
   private final Stage.Owner owner;
@@ -76,7 +76,7 @@ public final class StageService {
 
   public StageService(
       OriginContext context,
-      SnapshotSource snapshots,
+      SnapshotProvider snapshots,
       SystemCommits commits,
       RandomGenerator random,
       Stage.Owner owner,

@@ -3,7 +3,7 @@ package io.turnstile.transaction.staging;
 import io.turnstile.transaction.attempt.CommitPlan;
 import io.turnstile.transaction.attempt.RemoteTransaction;
 import io.turnstile.transaction.snapshot.Snapshot;
-import io.turnstile.transaction.snapshot.SnapshotSource;
+import io.turnstile.transaction.snapshot.SnapshotProvider;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -14,13 +14,13 @@ import java.util.function.Supplier;
  * Runs the internal transactions that maintain stages, and those of {@code verify}. Thread-safe.
  */
 public final class SystemCommits {
-  private final SnapshotSource snapshots;
+  private final SnapshotProvider snapshots;
   private final Executor workers;
   private final Supplier<CompletableFuture<Long>> readIndexes;
   private final Supplier<RemoteTransaction> remoteFactory;
 
   public SystemCommits(
-      SnapshotSource snapshots,
+      SnapshotProvider snapshots,
       Executor workers,
       Supplier<CompletableFuture<Long>> readIndexes,
       Supplier<RemoteTransaction> remoteFactory) {

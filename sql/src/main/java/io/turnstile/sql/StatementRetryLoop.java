@@ -12,8 +12,8 @@ import java.util.function.Supplier;
  * Repeats a statement on a newer snapshot when the old one gave it a row that cannot be locked as
  * it was read, or an error that the current data would not give. The client sees only the last run.
  */
-public final class StatementRepeater {
-  private StatementRepeater() {}
+public final class StatementRetryLoop {
+  private StatementRetryLoop() {}
 
   /** Runs {@code step}, which has no effect outside the transaction and the session's state. */
   public static <T> T runStep(Transaction transaction, ExecutionContext context, Supplier<T> step) {

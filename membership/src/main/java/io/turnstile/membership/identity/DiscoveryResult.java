@@ -1,9 +1,9 @@
 package io.turnstile.membership.identity;
 
-import io.turnstile.membership.identity.SurveyProtocol.CallbackResult;
-import io.turnstile.membership.identity.SurveyProtocol.Description;
-import io.turnstile.membership.identity.SurveyProtocol.NodeIdAssignment;
-import io.turnstile.membership.identity.SurveyProtocol.Response;
+import io.turnstile.membership.identity.DiscoveryProtocol.CallbackResult;
+import io.turnstile.membership.identity.DiscoveryProtocol.Description;
+import io.turnstile.membership.identity.DiscoveryProtocol.NodeIdAssignment;
+import io.turnstile.membership.identity.DiscoveryProtocol.Response;
 import io.turnstile.transport.Address;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -14,8 +14,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The answers so far in one round of {@link SurveyProtocol#IDENTIFY} calls. Not thread-safe. */
-final class Survey {
+/** The answers so far in one round of {@link DiscoveryProtocol#IDENTIFY} calls. Not thread-safe. */
+final class DiscoveryResult {
   /** The state of the call to one address. */
   sealed interface Result {
     record Pending() implements Result {}
@@ -40,7 +40,7 @@ final class Survey {
   private final Map<Address, Result> results = new LinkedHashMap<>();
 
   /** Starts a round of the process {@code processId}, in which {@code addresses} are pending. */
-  Survey(long processId, List<Address> seeds, Collection<Address> addresses) {
+  DiscoveryResult(long processId, List<Address> seeds, Collection<Address> addresses) {
     this.processId = processId;
     this.seeds = seeds;
     addresses.forEach(address -> results.put(address, new Result.Pending()));

@@ -9,7 +9,7 @@ import java.util.function.IntSupplier;
  * Reuses the arrays of a node's write buffers. They live for seconds, so the collector would copy
  * new ones and then fill its old generation with them. Thread-safe.
  */
-final class BufferPool {
+final class ArrayPool {
   private static final int MIN_CAPACITY_BYTES = 1 << 10;
   private static final int MAX_CAPACITY_BYTES = SortedRun.MAX_RECORDS_BYTES / 2;
   private static final int MIN_SHARD_COUNT = 16;
@@ -29,7 +29,7 @@ final class BufferPool {
   /**
    * Two arrays of records for each shard fit in {@code budgetBytes}; tables take an eighth more.
    */
-  BufferPool(long budgetBytes, IntSupplier openShardCount, long hashSeed) {
+  ArrayPool(long budgetBytes, IntSupplier openShardCount, long hashSeed) {
     this.budgetBytes = budgetBytes;
     this.openShardCount = openShardCount;
     this.hashSeed = hashSeed;

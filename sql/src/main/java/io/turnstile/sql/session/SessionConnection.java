@@ -6,7 +6,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What a session needs from the protocol layer. Called on the session's current thread. */
-public interface ClientConnection {
+public interface SessionConnection {
   /** Any thread may call this. */
   InetSocketAddress getAddress();
 

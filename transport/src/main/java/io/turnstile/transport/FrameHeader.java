@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  *
  * @param tag the method ID of a request, the checksum of bulk data or the reason of a failure
  */
-record Frame(int bodyBytes, Type type, long callId, int tag) {
+record FrameHeader(int bodyBytes, Type type, long callId, int tag) {
   /** The ordinal is part of the wire format. */
   enum Type {
     /** The caller's cluster ID, which applies to its later requests. */
@@ -48,14 +48,14 @@ record Frame(int bodyBytes, Type type, long callId, int tag) {
   private static final Type[] TYPES = Type.values();
 
   /** Consumes a header; throws {@link MalformedDataException} if it is invalid. */
-  static Frame read(ByteBuffer input) {
+  static FrameHeader read(ByteBuffer input) {
     int bodyBytes = input.getInt();
     int typeIndex = Byte.toUnsignedInt(input.get());
     if (typeIndex >= TYPES.length) {
       throw new MalformedDataException("frameType=" + typeIndex + " is not defined");
     }
     requireSize(TYPES[typeIndex], bodyBytes);
-    return new Frame(bodyBytes, TYPES[typeIndex], input.getLong(), input.getInt());
+    return new FrameHeader(bodyBytes, TYPES[typeIndex], input.getLong(), input.getInt());
   }
 
   /** A reason of a later release counts as a failed handler, which promises nothing. */

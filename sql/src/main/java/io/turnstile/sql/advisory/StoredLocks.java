@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * lease that has expired can be revoked. The clock decides only when that happens: the holder's
  * writes read its fence key, so none of them commits after the revocation.
  */
-final class LockTable {
+final class StoredLocks {
   /** The result of a request. */
   enum Outcome {
     GRANTED,
@@ -66,7 +66,7 @@ final class LockTable {
   private final LeaseMonitor monitor;
 
   /** Creates the view of the session whose lease is {@code leaseId}. */
-  LockTable(Transaction transaction, UUID leaseId, LeaseMonitor monitor) {
+  StoredLocks(Transaction transaction, UUID leaseId, LeaseMonitor monitor) {
     this.transaction = transaction;
     this.leaseId = leaseId;
     this.monitor = monitor;

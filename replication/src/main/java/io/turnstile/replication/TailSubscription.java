@@ -19,7 +19,7 @@ import java.util.Optional;
  * a time, so that polls share packets. While it is coalescing, it sends one poll at a time after a
  * delay, so that many batches share a reply; see journal/joiner-cpu.md.
  */
-final class Subscription {
+final class TailSubscription {
   /** Receives the events of a subscription that is still open. */
   interface Listener {
     /** Called before the batches of each reply. */
@@ -60,7 +60,7 @@ final class Subscription {
   private boolean isCoalescing;
   private boolean isClosed;
 
-  Subscription(
+  TailSubscription(
       Network network,
       EventLoop eventLoop,
       Member upstream,

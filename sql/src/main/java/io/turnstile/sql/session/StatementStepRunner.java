@@ -14,12 +14,12 @@ import java.util.function.Supplier;
  * FETCH}. After a step, the holder of a new advisory lock sees what the previous holder committed,
  * and an unlock has taken effect.
  */
-final class StepRunner {
+final class StatementStepRunner {
   private final StatementContext context;
   private final TransactionBlock block;
-  private final ClientConnection client;
+  private final SessionConnection client;
 
-  StepRunner(StatementContext context, TransactionBlock block, ClientConnection client) {
+  StatementStepRunner(StatementContext context, TransactionBlock block, SessionConnection client) {
     this.context = context;
     this.block = block;
     this.client = client;

@@ -3,16 +3,16 @@ package io.turnstile.snapshot.tracker;
 import java.util.concurrent.TimeUnit;
 
 /**
- * How long a source's large seeds take, from their grant until their receiver reports them. All its
- * snapshots share this, as they share its link. Not thread-safe.
+ * How long a source's large initial transfers take, from their grant until their receiver reports
+ * them. All its snapshots share this, as they share its link. Not thread-safe.
  */
-public final class SeedDurations {
+public final class InitialTransferDurations {
   /** A receiver's request has failed by then. */
   private static final long MAX_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(25);
 
   private static final long SATURATION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** Negative before the first seed is reported. */
+  /** Negative before the first initial transfer is reported. */
   private long averageNanos = -1;
 
   private long latestNanos;
@@ -27,14 +27,14 @@ public final class SeedDurations {
     averageNanos = -1;
   }
 
-  /** Returns the age at which a seed that is still being fetched counts as late. */
+  /** Returns the age at which an initial transfer that is still being fetched counts as late. */
   long getTimeoutNanos() {
     return averageNanos < 0 ? MAX_TIMEOUT_NANOS : Math.min(4 * averageNanos, MAX_TIMEOUT_NANOS);
   }
 
   /**
-   * Returns how many seeds each of several joiners may await, so that none times out in the link's
-   * queue.
+   * Returns how many initial transfers each of several joiners may await, so that none times out in
+   * the link's queue.
    */
   int getMaxWindowSize() {
     if (averageNanos < 0) {

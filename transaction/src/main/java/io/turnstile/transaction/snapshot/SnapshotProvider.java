@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * records and reuse their positions, so it ends this source, and with it everything that depends on
  * one of its snapshots or positions. See journal/reported-outcomes.md. Thread-safe.
  */
-public final class SnapshotSource {
+public final class SnapshotProvider {
   private record RetainedCommit(OwnCommits owner, long position) {}
 
   private final ReadGate gate;
@@ -27,7 +27,7 @@ public final class SnapshotSource {
   private volatile boolean isEnded;
 
   /** {@code historyReached} completes once the store is known to follow this history. */
-  public SnapshotSource(
+  public SnapshotProvider(
       ReadGate gate, int nodeId, long recoveryCount, CompletableFuture<Void> historyReached) {
     disputes = new DisputeTracker(nodeId);
     this.gate = gate;

@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.UUID;
 
 /** The messages with which a starting process asks who runs at an address. They change nothing. */
-final class SurveyProtocol {
+final class DiscoveryProtocol {
   /** The responder also asks who runs at {@code callbackAddress}, as the caller's witness. */
   record Request(Optional<Address> callbackAddress) {}
 
@@ -66,5 +66,5 @@ final class SurveyProtocol {
   static final RpcMethod<Request, Response> IDENTIFY =
       RpcMethod.of("join.identify", TrafficClass.CONTROL, Request.class, Response.class);
 
-  private SurveyProtocol() {}
+  private DiscoveryProtocol() {}
 }
