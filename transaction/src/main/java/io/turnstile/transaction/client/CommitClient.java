@@ -22,7 +22,6 @@ import io.turnstile.transaction.snapshot.ReadGate;
 import io.turnstile.transaction.snapshot.SnapshotProvider;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,12 +49,6 @@ public final class CommitClient implements SessionClient.Listener {
   /** How long an operation waits for a session, or for the scan that resolves it. */
   static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
 
-  /**
-   * An operation that has lost this many sessions is sent again only within {@link
-   * #RECOVERY_TIMEOUT} of the first loss.
-   */
-  private static final int MAX_LOST_SESSION_COUNT = 4;
-
   private static final Duration MAX_DEFERRAL = Duration.ofMillis(5);
   private static final Duration LOG_RESET_RETRY_DELAY = Duration.ofMillis(100);
 
@@ -69,15 +62,6 @@ public final class CommitClient implements SessionClient.Listener {
   /** A {@code CancelWait} or {@code Release} of the operation that has {@code outcome}. */
   private record Interruption(Operation operation, CompletableFuture<Outcome> outcome) {}
 
-  /**
-   * The lost sessions of a commit that was refused as stale, which its next submission inherits.
-   *
-   * @param elapsedNanos the time since the first loss, without the transmissions that got a reply
-   *     and the refreshes that followed them
-   */
-  private record SessionLosses(
-      int count, long firstLossTerm, long elapsedNanos, long refusalNanos) {}
-
   private final OriginContext context;
   private final NodeStart nodeStart;
   private final SessionClient sessionClient;
@@ -86,6 +70,7 @@ public final class CommitClient implements SessionClient.Listener {
   private final LockChains lockChains;
   private final CommitResolver resolver;
   private final CloneDetector cloneDetector;
+  private final ResendLimit resendLimit;
   private final Queue<PendingOperation> submitted = new ConcurrentLinkedQueue<>();
   private final Queue<CompletableFuture<Void>> callWaiters = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDeferredSendScheduled = new AtomicBoolean();
@@ -94,16 +79,34 @@ public final class CommitClient implements SessionClient.Listener {
   private final QuorumCommits quorumCommits;
 
   private final SendQueue sendQueue = new SendQueue();
+
+  /**
+   * By request ID, in the order of sending; all are of the current session. An undecided operation
+   * is in exactly one of {@link #submitted}, {@link #sendQueue}, this map, {@link #quorumCommits},
+   * {@link #resolver} and {@link #lockChains}.
+   */
   private final Map<Long, PendingOperation> awaitingReply = new LinkedHashMap<>();
+
+  /** An entry lasts until its operation has an outcome. */
   private final Map<Long, Interruption> interruptionsByTransactionId = new ConcurrentHashMap<>();
-  private final Map<Long, SessionLosses> sessionLossesByTransactionId = new HashMap<>();
+
+  /** That of {@link #sessionTerm}, once a session has opened. */
   private long sessionRecoveryCount;
+
   private long nextRequestId;
+
+  /**
+   * The time of the last call, plus the {@link #callIntervalNanos} that the sequencer asked for.
+   */
   private long nextSendNanos;
+
   private long callIntervalNanos;
   private @Nullable Registration sendTimer;
   private volatile long sessionTerm;
+
+  /** No two responses since then were more than a session timeout apart. */
   private volatile long connectedSinceNanos;
+
   private volatile long lastResponseNanos;
 
   /** A moving average. Concurrent updates can get lost. */
@@ -122,6 +125,7 @@ public final class CommitClient implements SessionClient.Listener {
     lockChains = new LockChains(context.eventLoop());
     resolver = new CommitResolver(context, this::createLogKey, this::resubmitCommits);
     cloneDetector = new CloneDetector(context, nodeStart);
+    resendLimit = new ResendLimit(context.clock());
     sessionTerm = context.membershipView().getMembership().orElseThrow().term();
     readIndexRounds =
         new ReadIndexRounds(context, gate, nodeStart.nodeId(), this::requestSequencerReadIndex);
@@ -354,7 +358,7 @@ public final class CommitClient implements SessionClient.Listener {
         lockChains.startChain(pending.getTransactionId(), stale, successors);
       }
       if (reply.outcome() instanceof Outcome.Stale) {
-        saveSessionLosses(pending);
+        resendLimit.saveSessionLosses(pending, sessionTerm);
       }
       if (reply.outcome() instanceof Outcome.Success success) {
         cloneDetector.recordOutcomePosition(success.position());
@@ -439,7 +443,7 @@ public final class CommitClient implements SessionClient.Listener {
     cancelSendTimer();
     isSendScheduled.set(false);
     for (PendingOperation pending; (pending = submitted.poll()) != null; ) {
-      restoreSessionLosses(pending);
+      resendLimit.restoreSessionLosses(pending);
       sendQueue.addLast(pending);
     }
     sendUnsent();
@@ -507,8 +511,8 @@ public final class CommitClient implements SessionClient.Listener {
   private void resubmitCommits(List<PendingOperation> commits) {
     for (PendingOperation pending : commits) {
       pending.waitingSinceNanos = context.getNowNanos();
-      if (hasExhaustedRetries(pending)) {
-        failExhausted(pending);
+      if (resendLimit.hasExhaustedRetries(pending)) {
+        resendLimit.failExhausted(pending);
       } else {
         sendQueue.addLast(pending);
       }
@@ -521,36 +525,7 @@ public final class CommitClient implements SessionClient.Listener {
    * timeout of {@link #expireOperations}. A commit that may be logged is left to the resolver.
    */
   private void failExhaustedOperations() {
-    sendQueue.removeMatching(this::hasExhaustedRetries).forEach(this::failExhausted);
-  }
-
-  /**
-   * A new term can refuse a resent commit as stale, which must not reset its limit: the commit's
-   * replication may end every term. A refusal without a change of the term resets it.
-   */
-  private void saveSessionLosses(PendingOperation pending) {
-    if (pending.lostSessionCount > 0
-        && pending.hasWrites()
-        && pending.firstSessionLossTerm != sessionTerm) {
-      sessionLossesByTransactionId.put(
-          pending.getTransactionId(),
-          new SessionLosses(
-              pending.lostSessionCount,
-              pending.firstSessionLossTerm,
-              pending.waitingSinceNanos - pending.firstSessionLossNanos,
-              context.getNowNanos()));
-    }
-  }
-
-  private void restoreSessionLosses(PendingOperation pending) {
-    if (!sessionLossesByTransactionId.isEmpty() && pending.hasWrites()) {
-      SessionLosses losses = sessionLossesByTransactionId.remove(pending.getTransactionId());
-      if (losses != null) {
-        pending.lostSessionCount = losses.count();
-        pending.firstSessionLossTerm = losses.firstLossTerm();
-        pending.firstSessionLossNanos = pending.waitingSinceNanos - losses.elapsedNanos();
-      }
-    }
+    sendQueue.removeMatching(resendLimit::hasExhaustedRetries).forEach(resendLimit::failExhausted);
   }
 
   /**
@@ -563,26 +538,10 @@ public final class CommitClient implements SessionClient.Listener {
         && lastResponseNanos - pending.sentNanos > CommitProtocol.SESSION_TIMEOUT.toNanos();
   }
 
-  private boolean hasExhaustedRetries(PendingOperation pending) {
-    return pending.hasOutcome()
-        && pending.lostSessionCount >= MAX_LOST_SESSION_COUNT
-        && context.getNowNanos() - pending.firstSessionLossNanos > RECOVERY_TIMEOUT.toNanos();
-  }
-
-  private void failExhausted(PendingOperation pending) {
-    pending.outcome.completeExceptionally(
-        new TransactionException(
-            Reason.NOT_SERVING,
-            "a request of sizeBytes=%d got no reply from a sequencer in sessionCount=%d sessions"
-                .formatted(pending.messageBytes, pending.lostSessionCount)));
-  }
-
   /** An operation that waits for credit in an open session is slowed, and never refused. */
   private void expireOperations() {
     long oldestNanos = context.getNowNanos() - RECOVERY_TIMEOUT.toNanos();
-    sessionLossesByTransactionId
-        .values()
-        .removeIf(losses -> losses.refusalNanos() - oldestNanos < 0);
+    resendLimit.expireSessionLosses(oldestNanos);
     if (!sessionClient.isOpen() || context.changeLog().getBounds().isEmpty()) {
       failMatching(
           // An open session keeps its locks, so it must still get each release.
