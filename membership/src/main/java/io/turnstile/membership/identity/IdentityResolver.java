@@ -9,13 +9,11 @@ import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
 import io.turnstile.log.TermHistory;
-import io.turnstile.log.Voter;
 import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.membership.JoinDependencies;
 import io.turnstile.membership.identity.DiscoveryProtocol.Candidacy;
 import io.turnstile.membership.identity.DiscoveryProtocol.Description;
 import io.turnstile.membership.identity.DiscoveryProtocol.NodeIdAssignment;
-import io.turnstile.membership.identity.Identity.Location;
 import io.turnstile.membership.identity.Identity.Removal;
 import io.turnstile.membership.liveness.LivenessMonitor;
 import io.turnstile.runtime.EventLoop;
@@ -27,7 +25,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -82,23 +79,28 @@ public final class IdentityResolver {
   private final RefusalFile otherRecoveryFile;
   private final PeerDiscovery discovery;
   private final LivenessMonitor liveness;
+  private final DirectoryPreparer preparer;
   private final Listener listener;
   private final Observer observer;
-
-  /**
-   * The disk ID of a directory that needs a new one. Constant, so that registering is idempotent.
-   */
-  private final UUID newDiskId;
 
   private Optional<Membership> knownView;
   private Optional<PeerList> peerList = Optional.empty();
   private List<Long> seedProcessIds = List.of();
   private Optional<String> formerCluster = Optional.of(StartPolicy.AWAITING_PING);
   private String waitReason = "";
+
+  /** Only the results of the round with this number are handled; a decision increments it. */
   private long roundNumber;
+
+  /** Whether this process has answered for {@link LivenessMonitor#MAX_PING_GAP}. Never reset. */
   private boolean hasPingTimeoutElapsed;
+
+  /** Whether the identity is durable and {@link Observer#onResolved} is due. Never reset. */
   private boolean isResolved;
+
+  /** Whether a wait has named a loss of commits, which a further confirmation then accepts. */
   private boolean hasReportedCommitLoss;
+
   private Optional<LogPosition> incarnation = Optional.empty();
   private volatile boolean hasMetOtherRecovery;
 
@@ -110,6 +112,8 @@ public final class IdentityResolver {
 
   private CompletableFuture<?> replicaRegistration = CompletableFuture.allOf();
   private CompletableFuture<?> addressRecheck = CompletableFuture.allOf();
+
+  /** Non-null from {@link #confirmMove} until the next wait, which fails it. */
   private @Nullable CompletableFuture<Integer> moveConfirmation;
 
   public IdentityResolver(
@@ -135,7 +139,9 @@ public final class IdentityResolver {
             node.environment().getDisk(), configuration.dataDirectory().resolve("other-recovery"));
     long processId = node.environment().getRandom().nextLong();
     discovery = new PeerDiscovery(node.network(), loop, processId, getOwnAddress(), seeds);
-    newDiskId = node.environment().generateUuid();
+    preparer =
+        new DirectoryPreparer(
+            node, configuration, loop, worker, store, listener, () -> isDirectoryCurrent);
     knownView = node.membershipView().getMembership();
   }
 
@@ -263,11 +269,7 @@ public final class IdentityResolver {
 
   /** Returns the configured descriptor with the stored disk ID and move count. */
   public NodeDescriptor createDescriptor() {
-    return createDescriptor(store.get().diskId(), store.get().getMoveCount());
-  }
-
-  private NodeDescriptor createDescriptor(UUID diskId, int moveCount) {
-    return configuration.descriptor().withIdentity(diskId, moveCount).withRelease(getRelease());
+    return preparer.createDescriptor();
   }
 
   private Release getRelease() {
@@ -417,112 +419,17 @@ public final class IdentityResolver {
               _ -> refuseOtherRecovery(reason),
               _ -> refuseOtherRecovery(reason));
       case Decision.ExitRemoved() -> exitAsRemoved();
-      case Decision.CreateCluster() -> finishAfter(createCluster());
-      case Decision.Join(Membership view) -> finishAfter(prepareJoin(view));
+      case Decision.CreateCluster() -> finishAfter(preparer.createCluster());
+      case Decision.Join(Membership view) -> finishAfter(preparer.prepareJoin(view));
       case Decision.Resume(Membership view, int moveCount, LogPosition requiredPosition) -> {
         listener.requirePosition(requiredPosition);
-        finishAfter(resume(view, moveCount));
+        finishAfter(preparer.resume(view, moveCount));
       }
       case Decision.BecomeReplica(Membership view, String reason) -> {
         reportWait(reason);
         registerAsReplica(view);
       }
     }
-  }
-
-  private CompletableFuture<Void> createCluster() {
-    Identity identity =
-        store
-            .find()
-            .orElseGet(
-                () ->
-                    Identity.createForNewCluster(newDiskId, node.environment().generateUuid(), 0));
-    int moveCount =
-        identity.getMoveCount()
-            + (identity.location().isEmpty() || isAtStoredAddress(identity) ? 0 : 1);
-    Identity located = locate(identity, moveCount);
-    node.network().bindCluster(located.clusterId());
-    CompletableFuture<Void> written = store.write(located);
-    var creator = new ClusterCreator(node, listener, worker);
-    NodeDescriptor descriptor = createDescriptor();
-    return written
-        .thenComposeAsync(
-            _ -> creator.createCluster(located, descriptor, configuration.shardCount()), worker)
-        .thenComposeAsync(nodeId -> store.write(located.withNodeId(nodeId)), loop);
-  }
-
-  /** The disk ID is kept only at its address, because copies of a restored directory share it. */
-  private CompletableFuture<Void> prepareJoin(Membership view) {
-    Optional<Identity> stored = store.find();
-    UUID diskId =
-        stored
-            .filter(identity -> isAtStoredAddress(identity) && !identity.isBootstrapping())
-            .map(Identity::diskId)
-            .orElse(newDiskId);
-    boolean hasUnverifiedShards =
-        stored
-            .filter(identity -> identity.hasUnverifiedShards() || identity.isBootstrapping())
-            .isPresent();
-    node.network().bindCluster(view.clusterId());
-    Identity identity =
-        locate(Identity.createForReplica(diskId, view.clusterId(), hasUnverifiedShards), 0);
-    return CompletableFuture.runAsync(
-            () -> {
-              admitVersion(view);
-              listener.onVoterStateObsolete();
-            },
-            worker)
-        .thenComposeAsync(_ -> store.write(identity), loop)
-        .thenRunAsync(() -> node.membershipView().offer(view), worker);
-  }
-
-  private CompletableFuture<Void> resume(Membership view, int moveCount) {
-    int nodeId = store.get().nodeId();
-    boolean isMove =
-        view.findMember(nodeId)
-            .filter(member -> member.descriptor().moveCount() < moveCount)
-            .isPresent();
-    Identity located = locate(store.get(), moveCount);
-    if (!isMove) {
-      // A full disk must not keep a voter from starting.
-      return CompletableFuture.runAsync(() -> adoptView(view, nodeId), worker)
-          .thenComposeAsync(
-              _ -> store.write(located).exceptionallyCompose(_ -> CompletableFuture.allOf()), loop);
-    }
-    logger.info("nodeId={} has moved to peerAddress={}", nodeId, getOwnAddress());
-    CompletableFuture<Void> written = store.write(located);
-    Membership movedView = view.withMoves(List.of(createDescriptor()));
-    return written.thenRunAsync(() -> adoptView(movedView, nodeId), worker);
-  }
-
-  /**
-   * A log whose manifests were both damaged can have lost its voters. The view supplies them only
-   * if this node led the log's last term as the only voter. Should the view be stale, the voter
-   * mark still proves that this log has every later change of voters that the node has proposed.
-   * Blocks.
-   */
-  private void adoptView(Membership view, int nodeId) {
-    admitVersion(view);
-    node.membershipView().offer(view);
-    LogState log = node.changeLog().getState();
-    List<Voter> voters = view.members().stream().filter(Member::isVoter).map(Voter::of).toList();
-    if (log.hasLog()
-        && log.voters().isEmpty()
-        && isDirectoryCurrent
-        && view.term() == log.lastTerm()
-        && !view.position().isAfter(log.last().position())
-        && view.sequencerNodeId() == nodeId
-        && voters.size() == 1
-        && voters.getFirst().nodeId() == nodeId) {
-      logger.warn(
-          "The change log names no voters; continuing with nodeId={} as the only one", nodeId);
-      node.changeLog().initializeVoters(log.last(), voters);
-    }
-  }
-
-  /** Fails where an offer would be ignored. Blocks. */
-  private void admitVersion(Membership view) {
-    node.environment().getVersionGate().admitVersion(view.clusterVersion());
   }
 
   /**
@@ -533,27 +440,13 @@ public final class IdentityResolver {
   private void registerAsReplica(Membership view) {
     node.membershipView().offer(view);
     CompletableFuture<NodeStart> registration =
-        node.sequencerClient().startNode(createDescriptor(newDiskId, 0), OptionalInt.empty());
+        node.sequencerClient().startNode(preparer.createReplicaDescriptor(), OptionalInt.empty());
     replicaRegistration = registration;
     var _ = loop.schedule(REGISTRATION_TIMEOUT, () -> registration.cancel(false));
     loop.onCompletion(
-        registration, start -> finishAfter(replaceIdentity(start.nodeId())), _ -> scheduleRound());
-  }
-
-  private CompletableFuture<Void> replaceIdentity(int nodeId) {
-    Identity previous = store.get();
-    logger.info(
-        "The data directory of nodeId={} is now the new replica nodeId={}",
-        previous.nodeId(),
-        nodeId);
-    Identity identity =
-        locate(
-                Identity.createForReplica(
-                    newDiskId, previous.clusterId(), previous.hasUnverifiedShards()),
-                0)
-            .withNodeId(nodeId);
-    return CompletableFuture.runAsync(listener::onVoterStateObsolete, worker)
-        .thenComposeAsync(_ -> store.write(identity), loop);
+        registration,
+        start -> finishAfter(preparer.replaceIdentity(start.nodeId())),
+        _ -> scheduleRound());
   }
 
   private void finishAfter(CompletableFuture<Void> action) {
@@ -637,22 +530,6 @@ public final class IdentityResolver {
       logger.info("Waiting: {}", reason);
       observer.onWaiting(reason);
     }
-  }
-
-  private Identity locate(Identity identity, int moveCount) {
-    return identity.withLocation(
-        new Location(
-            getOwnAddress(),
-            moveCount,
-            configuration.machine().getDirectoryFingerprint(),
-            configuration.machine().getMachineId()));
-  }
-
-  private boolean isAtStoredAddress(Identity identity) {
-    return identity
-        .location()
-        .filter(last -> last.peerAddress().equals(getOwnAddress()))
-        .isPresent();
   }
 
   private Address getOwnAddress() {
