@@ -19,12 +19,17 @@ public final class ImmutableSegmentWriter {
   private final Path directory;
   private final BiConsumer<Path, byte[]> fileCreator;
   private final List<Batch> pendingBatches = new ArrayList<>();
+
+  /** The size of the entries between {@link #flushedPoint} and {@link #commitPoint}. */
   private long pendingBytes;
 
   /** The flushed batches; empty until the log has a start. */
   private Optional<Segment> extent = Optional.empty();
 
+  /** The end of {@link #extent}, and so the path of the next segment file. */
   private CommitPoint flushedPoint = LogManifest.EMPTY.getCommitPoint();
+
+  /** {@link #flushedPoint} advanced over {@link #pendingBatches}. */
   private CommitPoint commitPoint = flushedPoint;
 
   /**

@@ -14,7 +14,10 @@ final class ManifestWriter {
 
   private final Disk disk;
   private final Path directory;
+
+  /** Equals the stored manifest, unless it is the empty one. */
   private LogManifest manifest = LogManifest.EMPTY;
+
   private boolean keepsCopies;
 
   /** The last segment of the manifest's copy, if this process has written one. */

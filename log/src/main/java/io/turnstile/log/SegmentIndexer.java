@@ -30,6 +30,7 @@ final class SegmentIndexer {
   /** The indexes of the segments that start at or after this position need no check. */
   private LogPosition checkedPosition = LogPosition.MAX;
 
+  /** What the current {@link #runStep} may still read from its segment. */
   private long remainingScanBytes;
 
   SegmentIndexer(Disk disk, Path directory) {

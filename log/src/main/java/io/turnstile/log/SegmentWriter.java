@@ -60,6 +60,8 @@ final class SegmentWriter {
   private boolean isFileDirty;
   private boolean isDirectoryDirty;
   private boolean shouldRecycle;
+
+  /** Whether a purged segment durably waits at its recycled path for the next {@link #openFile}. */
   private volatile boolean hasRecycledFile;
 
   /** See {@link LogRecovery.Result}. */

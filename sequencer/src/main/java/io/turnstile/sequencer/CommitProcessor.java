@@ -34,6 +34,8 @@ final class CommitProcessor {
   private final SequencerStatistics statistics;
   private final Consumer<Submission> readmission;
   private final long maxWaitingBytes;
+
+  /** The sum over every transaction's {@code queuedSubmission}. */
   private CommitBytes waitingBytes = CommitBytes.ZERO;
 
   /**

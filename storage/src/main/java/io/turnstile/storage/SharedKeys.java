@@ -8,9 +8,6 @@ import java.util.Optional;
 final class SharedKeys {
   private static final byte[] FIRST_KEY = {1};
 
-  /** No key starts with 0xFF. */
-  static final KeyRange ALL = new KeyRange(FIRST_KEY, new byte[] {(byte) 0xFF});
-
   private SharedKeys() {}
 
   static boolean contains(byte[] key) {

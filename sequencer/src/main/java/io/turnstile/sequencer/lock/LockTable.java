@@ -40,8 +40,13 @@ public final class LockTable {
     private final long startMicros;
     private final List<Lock> heldLocks = new ArrayList<>();
     private @Nullable Request request;
+
+    /** Non-null exactly while the owner is among that lock's waiters; it then has a request. */
     private @Nullable Lock awaitedLock;
+
+    /** While set, the owner loses all its locks as soon as one has a waiter. */
     private boolean isYielding;
+
     private int lossCount;
     private int revocationCount;
 
@@ -115,6 +120,11 @@ public final class LockTable {
   private final Map<Long, Lock> locks = new HashMap<>();
   private final Deque<Runnable> continuations = new ArrayDeque<>();
   private boolean isRunningContinuations;
+
+  /**
+   * The number of {@link #locks} of kind {@link LockKind#EXPLICIT}; only {@link #setKind} changes
+   * it.
+   */
   private int explicitLockCount;
 
   public int getLockCount() {

@@ -44,10 +44,19 @@ public final class ReadLocks {
 
   private final LockTable lockTable;
   private final Map<Owner, List<Entry>> declarationsByOwner = new HashMap<>();
+
+  /** By lock hash, and so in arrival order. It has the entries of {@link #declarationsByOwner}. */
   private final NavigableMap<Long, Entry> declarations = new TreeMap<>();
+
+  /** A subset of {@link #declarations}, by lock hash. */
   private final Map<Long, Entry> grantedDeclarations = new LinkedHashMap<>();
+
+  /** At most one for each owner, from its first wait until {@link #removeCommit}. */
   private final Map<Owner, Entry> waitingCommits = new LinkedHashMap<>();
+
   private long nextLockHash;
+
+  /** The sum of the element counts of {@link #declarations}. */
   private long declaredElementCount;
 
   public ReadLocks(LockTable lockTable) {

@@ -88,9 +88,17 @@ final class CachedSnapshot implements ShardEngine.Snapshot {
 
     private @Nullable RowPage page;
     private int pageCount;
+
+    /**
+     * The current row of {@link #page}; less than {@link #endIndex} unless the range has no row of
+     * it.
+     */
     private int index;
+
     private int endIndex;
     private byte[] key;
+
+    /** Once non-null, it has all further rows, and {@link #page} is null. */
     private @Nullable KeyValueIterator remainder;
 
     PageIterator(KeyRange range) {
@@ -169,6 +177,10 @@ final class CachedSnapshot implements ShardEngine.Snapshot {
     /** The builder has all rows from the start of the range until this key, which is exclusive. */
     private byte[] recordedEndKey;
 
+    /**
+     * Whether the input's current row has yet to enter the builder; its key is then {@link
+     * #recordedEndKey}.
+     */
     private boolean isRowUnrecorded;
 
     RecordingIterator(KeyRange range) {

@@ -22,8 +22,13 @@ final class CacheFirstIterator implements KeyValueIterator {
   private final boolean isReverse;
   private final Source source;
   private KeyValueIterator input;
+
+  /** Whether {@link #input} fails at a cache miss. It never becomes true again. */
   private boolean isCacheOnly = BlockingHook.isThreadShared();
+
+  /** The last key that the cache-only input has returned; null before its first. */
   private byte @Nullable [] lastCachedKey;
+
   private long deleteCountBeforeInput;
 
   CacheFirstIterator(KeyRange range, boolean isReverse, Source source) {

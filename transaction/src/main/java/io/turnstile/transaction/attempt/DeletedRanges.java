@@ -22,7 +22,12 @@ final class DeletedRanges {
   /** Oldest first. Valid only while {@code reads} has {@link #truncationCount}. */
   private final List<Gap> gaps = new ArrayList<>(0);
 
+  /**
+   * That of {@link #reads} when the gaps were last checked. A truncation can remove the read that
+   * stands for a gap.
+   */
   private long truncationCount;
+
   private long generation;
 
   DeletedRanges(ReadSet reads) {

@@ -52,6 +52,8 @@ final class QuorumReads {
     private @Nullable LeaderReport report;
     private @Nullable Registration graceTimer;
     private @Nullable Registration hedgeTimer;
+
+    /** Once set, the callback has been called or is running, and responses are ignored. */
     private boolean isFinished;
 
     Poll(

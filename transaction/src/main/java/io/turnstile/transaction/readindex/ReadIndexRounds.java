@@ -65,7 +65,10 @@ public final class ReadIndexRounds {
   /** The rounds whose read index was not committed yet, until this node has applied it. */
   private final Set<Round> applyingRounds = new LinkedHashSet<>();
 
+  /** Not started, so any request may still join it. */
   private Round nextRound = new Round();
+
+  /** Non-null exactly while a delayed {@link #startNextRound} is scheduled. */
   private @Nullable Registration roundTimer;
 
   /** Only this term's read indexes count, because a forced recovery must first end the session. */

@@ -33,7 +33,11 @@ final class RoutePolicy {
 
   private final Supplier<ReadIndexRouting> routing;
   private final int nodeId;
+
+  /** The result of the last {@link #findParent}. */
   private Optional<Member> parent = Optional.empty();
+
+  /** The serving nodes that share the budget, as of the last {@link #findParent}. */
   private int nonVoterCount;
 
   /** The smoothed duration of a direct round; 0 before the first. */

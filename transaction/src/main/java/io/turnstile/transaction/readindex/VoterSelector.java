@@ -35,6 +35,7 @@ final class VoterSelector {
   /** The polls with the sequencer after the next failure of a poll without it. */
   private int backoffPollCount = 1;
 
+  /** While positive, each poll includes the sequencer and decrements it. */
   private int remainingBackoffPollCount;
 
   VoterSelector(int nodeId) {
