@@ -353,6 +353,65 @@ final class SubscriberTest {
   }
 
   @Test
+  void skipsConsecutiveFailingTransactionsOfABacklog() throws Exception {
+    executeOnSource("INSERT INTO t VALUES (1)");
+    subscribe();
+    executeOnTarget("ALTER SUBSCRIPTION s DISABLE");
+    executeOnTarget("DELETE FROM t");
+    executeOnSource(
+        """
+        DO $$ BEGIN FOR i IN 2..1000 LOOP
+          SET LOCAL synchronous_commit = off; INSERT INTO t VALUES (i); COMMIT;
+        END LOOP; END $$""");
+    executeOnSource("UPDATE t SET v = 'a' WHERE id = 1");
+    executeOnSource("DELETE FROM t WHERE id = 1");
+    executeOnTarget("ALTER SUBSCRIPTION s ENABLE");
+    for (String operation : List.of("UPDATE", "DELETE")) {
+      waitUntil(operation + " fails", () -> readError().contains(operation + " of table"));
+      executeOnTarget(
+          "ALTER SUBSCRIPTION s SKIP (lsn = '%s')"
+              .formatted(readError().replaceAll(".*lsn=([0-9A-F/]+).*", "$1")));
+    }
+    assertEqualAfterBarrier("t");
+  }
+
+  @Test
+  void changesThatAreReadAheadSeeTheEarlierOnesOfTheirBatch() throws Exception {
+    executeOnBoth(
+        """
+        CREATE TABLE u (id int PRIMARY KEY, n int UNIQUE);
+        CREATE TABLE w (id int PRIMARY KEY, k int NOT NULL UNIQUE);
+        ALTER TABLE w REPLICA IDENTITY USING INDEX w_k_key""");
+    executeOnSource(
+        """
+        INSERT INTO t SELECT g, 'a' FROM generate_series(1, 300) g;
+        INSERT INTO u SELECT id, id FROM t; INSERT INTO w SELECT id, id FROM t""");
+    subscribe();
+    executeOnSource(
+        """
+        UPDATE u SET n = -n; UPDATE u SET id = -id; INSERT INTO u SELECT id, id FROM t;
+        UPDATE w SET id = -id; UPDATE w SET k = -k; DELETE FROM w WHERE k % 2 = 0;
+        TRUNCATE t; INSERT INTO t SELECT id, 'b' FROM u; UPDATE t SET v = v || id""");
+    assertEqualAfterBarrier("t", "u", "w");
+  }
+
+  @Test
+  void firstFailureAmongChangesThatAreReadAheadIsReported() throws Exception {
+    executeOnSource("CREATE TABLE u (id int PRIMARY KEY, n bigint)");
+    executeOnTarget("CREATE TABLE u (id int PRIMARY KEY, n int UNIQUE)");
+    subscribe();
+    executeOnTarget("INSERT INTO u VALUES (0, 300)");
+    executeOnSource(
+        """
+        INSERT INTO u SELECT g, g FROM generate_series(1, 500) g;
+        INSERT INTO u VALUES (501, 1e10)""");
+    assertThat(waitForError()).startsWith("23505");
+    executeOnTarget("DELETE FROM u");
+    waitUntil("the value is refused", () -> readError().startsWith("22003"));
+    assertThat(query(target, "SELECT FROM u")).isEmpty();
+  }
+
+  @Test
   void followsRenamedTablesAndStopsAtReplacedOne() throws Exception {
     subscribe();
     executeOnSource("ALTER TABLE t RENAME TO u; INSERT INTO u VALUES (1)");

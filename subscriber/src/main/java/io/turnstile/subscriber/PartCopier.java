@@ -107,8 +107,8 @@ final class PartCopier implements AutoCloseable {
     @Nullable String[] fields = null;
     for (byte[] line : lines) {
       fields = parser.parseRow(line);
-      if (!task.canHaveRows || !writer.containsRow(fields)) {
-        writer.insertRow(fields);
+      if (!task.canHaveRows || !writer.containsRow(writer.parseKey(fields))) {
+        writer.insertRow(writer.parseRow(fields));
       }
     }
     List<String> afterKey = part.afterKey();

@@ -45,10 +45,8 @@ final class Tail {
   long applyUntil(long stopLsn, Runnable progressListener) {
     SourceSlot.Stream stream =
         slot.startStream(worker.getSubscription().publicationNames(), position);
-    try (var prefetcher = new RowPrefetcher(worker, tablesByOid);
-        var receiver =
-            new ChangeReceiver(
-                stream, stopLsn, worker.getSubscription().skipLsn(), prefetcher::addChange)) {
+    try (var readAhead = new ReadAheadPool();
+        var receiver = new ChangeReceiver(stream, stopLsn, worker.getSubscription().skipLsn())) {
       storePosition(stream.start());
       while (position.lsn() < stopLsn) {
         Batch first = takeBatch(receiver);
@@ -57,7 +55,7 @@ final class Tail {
         if (isEmpty) {
           storePosition(position.withLsn(first.endLsn()));
         } else {
-          last = applyTransactions(first, receiver);
+          last = applyTransactions(first, receiver, readAhead);
           position = position.withLsn(last.endLsn());
         }
         receiver.confirmLsn(position.lsn());
@@ -79,7 +77,7 @@ final class Tail {
   }
 
   /** Returns the last batch. The pieces of a large transaction are staged, and not retained. */
-  private Batch applyTransactions(Batch first, ChangeReceiver receiver) {
+  private Batch applyTransactions(Batch first, ChangeReceiver receiver, ReadAheadPool readAhead) {
     var hasDiscardedPieces = new AtomicBoolean();
     return worker.runTransaction(
         replica -> {
@@ -88,7 +86,7 @@ final class Tail {
                 SqlState.SERIALIZATION_FAILURE,
                 "a large transaction has conflicted with a local one, and will be read again");
           }
-          var applier = new ChangeApplier(replica, store, tablesByOid);
+          var applier = new ChangeApplier(readAhead, replica, store, tablesByOid);
           Batch batch = first;
           applier.applyChanges(batch.changes());
           while (!batch.isComplete()) {

@@ -1,6 +1,5 @@
 package io.turnstile.subscriber;
 
-import io.turnstile.log.LogPosition;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
@@ -8,8 +7,6 @@ import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.subscription.ReplicaTransaction;
 import io.turnstile.sql.subscription.Subscription;
 import io.turnstile.sql.subscription.SubscriptionStore;
-import io.turnstile.transaction.Freshness;
-import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionManager;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -72,16 +69,6 @@ final class WorkerContext {
             return body.apply(replica);
           }
         });
-  }
-
-  /** Runs {@code reader} on this node's newest snapshot, without the sequencer or the fence. */
-  void readLocally(Consumer<ReplicaTransaction> reader) {
-    try (Transaction transaction =
-            InternalTransactions.await(
-                transactions.begin(new Freshness.Validated(LogPosition.ZERO)));
-        ReplicaTransaction replica = engine.createReplicaTransaction(transaction, "")) {
-      reader.accept(replica);
-    }
   }
 
   void commitChange(Consumer<ReplicaTransaction> change) {

@@ -3,6 +3,7 @@ package io.turnstile.transaction;
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
+import io.turnstile.transaction.snapshot.Prefetcher;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,15 @@ public interface Transaction
   default boolean containsKey(byte[] key) {
     return get(key) != null;
   }
+
+  /** Returns the reader of the present snapshot for other threads. */
+  Prefetcher getPrefetcher();
+
+  /**
+   * Until the next call, lets reads use these few {@code entries} instead of the store. It changes
+   * no result, and ignores an entry of another snapshot.
+   */
+  void setPrefetchedEntries(List<Prefetcher.Entry> entries);
 
   /**
    * Discards the later writes and reads, whose results no client has seen, and moves to a snapshot

@@ -4,6 +4,7 @@ import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
+import io.turnstile.sql.encoding.IndexCodec;
 import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.expression.Expression;
@@ -15,6 +16,8 @@ import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
+import io.turnstile.transaction.snapshot.Prefetcher;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -26,11 +29,20 @@ import org.jspecify.annotations.Nullable;
  * neither checked nor acted on, because the source sends the effects of its own.
  *
  * <p>A row has one <em>field</em> for each of the source's columns: its text, null, or {@link
- * #UNCHANGED}. Used by one thread.
+ * #UNCHANGED}. Used by one thread, except for the methods that parse or prefetch.
  */
 public final class ReplicaWriter implements AutoCloseable {
   /** The field of a large value that an update has not changed. */
   public static final Object UNCHANGED = new Object();
+
+  /** The values of fields by their columns, with {@link #UNCHANGED} in all other columns. */
+  public static final class ParsedRow {
+    private final @Nullable Object[] values;
+
+    private ParsedRow(@Nullable Object[] values) {
+      this.values = values;
+    }
+  }
 
   private record StoredRow(byte[] key, @Nullable Object[] values) {}
 
@@ -46,6 +58,9 @@ public final class ReplicaWriter implements AutoCloseable {
 
   /** A unique index on some of the key columns. Without one, each search scans the table. */
   private final @Nullable BoundIndex keyIndex;
+
+  /** The indexes in which a unique value is one key. */
+  private final List<IndexCodec> uniqueIndexes;
 
   /** Creates a writer; {@code keyColumnNames} are those that identify an old row. */
   public ReplicaWriter(
@@ -81,6 +96,12 @@ public final class ReplicaWriter implements AutoCloseable {
             .filter(index -> isKeyWithin(table, index.getDefinition(), keyColumnNames))
             .findFirst()
             .orElse(null);
+    uniqueIndexes =
+        writer.getIndexes().stream()
+            .filter(index -> !index.isStale())
+            .map(BoundIndex::getCodec)
+            .filter(IndexCodec::hasUniqueKeys)
+            .toList();
     frame = planner.createFrame(transaction, context, services, DeferredActions.create(false));
   }
 
@@ -97,9 +118,68 @@ public final class ReplicaWriter implements AutoCloseable {
         && table.getColumnIndexes(columnNames).containsAll(index.columnIndexes());
   }
 
-  public void insertRow(@Nullable Object[] fields) {
+  public ParsedRow parseRow(@Nullable Object[] fields) {
+    @Nullable Object[] values = createUnchangedRow();
+    for (int i = 0; i < fields.length; i++) {
+      parseField(fields, i, values);
+    }
+    return new ParsedRow(values);
+  }
+
+  /** Parses only the fields that identify an old row. */
+  public ParsedRow parseKey(@Nullable Object[] fields) {
+    @Nullable Object[] values = createUnchangedRow();
+    for (int fieldIndex : keyFieldIndexes) {
+      parseField(fields, fieldIndex, values);
+      if (UNCHANGED.equals(fields[fieldIndex])) {
+        values[columnIndexes[fieldIndex]] = null;
+      }
+    }
+    return new ParsedRow(values);
+  }
+
+  /** Reads the keys that {@link #insertRow} checks. */
+  public List<Prefetcher.Entry> prefetchUniqueKeys(ParsedRow row, Prefetcher prefetcher) {
+    List<Prefetcher.Entry> entries = new ArrayList<>();
+    for (IndexCodec index : uniqueIndexes) {
+      var _ = prefetchEntry(index, row, prefetcher, entries);
+    }
+    return entries;
+  }
+
+  /** Reads the keys that lead to the row of {@code key}, unless that takes a scan. */
+  public List<Prefetcher.Entry> prefetchRow(ParsedRow key, Prefetcher prefetcher) {
+    List<Prefetcher.Entry> entries = new ArrayList<>();
+    if (keyIndex != null && uniqueIndexes.contains(keyIndex.getCodec())) {
+      Prefetcher.Entry entry = prefetchEntry(keyIndex.getCodec(), key, prefetcher, entries);
+      if (entry != null && entry.value() != null && !keyIndex.getDefinition().isPrimary()) {
+        var _ =
+            prefetchKey(
+                keyIndex.getCodec().getRowKey(entry.key(), entry.value()), prefetcher, entries);
+      }
+    }
+    return entries;
+  }
+
+  private static Prefetcher.@Nullable Entry prefetchEntry(
+      IndexCodec index, ParsedRow row, Prefetcher prefetcher, List<Prefetcher.Entry> output) {
+    return hasValues(row.values, index.getDefinition())
+        ? prefetchKey(index.encodeKey(row.values), prefetcher, output)
+        : null;
+  }
+
+  private static Prefetcher.@Nullable Entry prefetchKey(
+      byte[] key, Prefetcher prefetcher, List<Prefetcher.Entry> output) {
+    Prefetcher.Entry entry = prefetcher.tryRead(key);
+    if (entry != null) {
+      output.add(entry);
+    }
+    return entry;
+  }
+
+  public void insertRow(ParsedRow newRow) {
     @Nullable Object[] row = new Object[columnCount];
-    parseFields(fields, row);
+    copyChangedValues(newRow, row);
     for (int i = 0; i < defaultedColumnIndexes.length; i++) {
       row[defaultedColumnIndexes[i]] = defaults.get(i).evaluate(frame);
     }
@@ -107,41 +187,41 @@ public final class ReplicaWriter implements AutoCloseable {
     writer.insertRow(frame, row);
   }
 
-  /** Reads the row of {@code keyFields} into the caches, unless that would scan the table. */
-  public void prefetchRow(@Nullable Object[] keyFields) {
-    @Nullable Object[] keyRow = parseKey(keyFields);
-    if (keyIndex != null && !hasNull(keyRow, keyIndex.getDefinition())) {
-      var _ = lookUpRow(keyIndex, keyRow);
-    }
+  public boolean containsRow(ParsedRow key) {
+    return findRow(key) != null;
   }
 
-  public boolean containsRow(@Nullable Object[] keyFields) {
-    return findRow(keyFields) != null;
-  }
-
-  /** Returns false if no row has the key of {@code keyFields}. */
-  public boolean updateRow(@Nullable Object[] keyFields, @Nullable Object[] newFields) {
-    StoredRow old = findRow(keyFields);
+  /** Returns false if no row has {@code key}. */
+  public boolean updateRow(ParsedRow key, ParsedRow newRow) {
+    StoredRow old = findRow(key);
     if (old != null) {
       @Nullable Object[] row = old.values.clone();
-      parseFields(newFields, row);
+      copyChangedValues(newRow, row);
       writer.updateRow(frame, old.key, old.values, row);
     }
     return old != null;
   }
 
-  /** Returns false if no row has the key of {@code keyFields}. */
-  public boolean deleteRow(@Nullable Object[] keyFields) {
-    StoredRow old = findRow(keyFields);
+  /** Returns false if no row has {@code key}. */
+  public boolean deleteRow(ParsedRow key) {
+    StoredRow old = findRow(key);
     if (old != null) {
       writer.deleteRow(frame, old.key, old.values);
     }
     return old != null;
   }
 
-  private void parseFields(@Nullable Object[] fields, @Nullable Object[] row) {
-    for (int i = 0; i < fields.length; i++) {
-      parseField(fields, i, row);
+  private @Nullable Object[] createUnchangedRow() {
+    @Nullable Object[] values = new Object[columnCount];
+    Arrays.fill(values, UNCHANGED);
+    return values;
+  }
+
+  private static void copyChangedValues(ParsedRow source, @Nullable Object[] row) {
+    for (int i = 0; i < row.length; i++) {
+      if (!UNCHANGED.equals(source.values[i])) {
+        row[i] = source.values[i];
+      }
     }
   }
 
@@ -157,19 +237,10 @@ public final class ReplicaWriter implements AutoCloseable {
     }
   }
 
-  private @Nullable Object[] parseKey(@Nullable Object[] keyFields) {
-    @Nullable Object[] keyRow = new Object[columnCount];
-    for (int fieldIndex : keyFieldIndexes) {
-      parseField(keyFields, fieldIndex, keyRow);
-    }
-    return keyRow;
-  }
-
-  private @Nullable StoredRow findRow(@Nullable Object[] keyFields) {
-    @Nullable Object[] keyRow = parseKey(keyFields);
-    return keyIndex == null || hasNull(keyRow, keyIndex.getDefinition())
-        ? scanForRow(keyRow)
-        : lookUpRow(keyIndex, keyRow);
+  private @Nullable StoredRow findRow(ParsedRow key) {
+    return keyIndex != null && hasValues(key.values, keyIndex.getDefinition())
+        ? lookUpRow(keyIndex, key.values)
+        : scanForRow(key.values);
   }
 
   private @Nullable StoredRow lookUpRow(BoundIndex index, @Nullable Object[] keyRow) {
@@ -183,13 +254,13 @@ public final class ReplicaWriter implements AutoCloseable {
         : new StoredRow(key, writer.getCodec().decodeRow(key, value));
   }
 
-  private static boolean hasNull(@Nullable Object[] row, IndexDefinition index) {
+  private static boolean hasValues(@Nullable Object[] row, IndexDefinition index) {
     for (int columnIndex : index.columnIndexes()) {
-      if (row[columnIndex] == null) {
-        return true;
+      if (row[columnIndex] == null || UNCHANGED.equals(row[columnIndex])) {
+        return false;
       }
     }
-    return false;
+    return true;
   }
 
   private @Nullable StoredRow scanForRow(@Nullable Object[] keyRow) {

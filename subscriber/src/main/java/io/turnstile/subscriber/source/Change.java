@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param oldFields null unless the source has sent the old key or row
  * @param newFields empty for a deletion or a truncation
+ * @param sizeBytes an estimate of its heap
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Change(
@@ -17,7 +18,8 @@ public record Change(
     Relation relation,
     @Nullable Object @Nullable [] oldFields,
     @Nullable Object[] newFields,
-    long commitLsn) {
+    long commitLsn,
+    int sizeBytes) {
   /** A table as the stream has last described it. */
   public record Relation(
       long oid,

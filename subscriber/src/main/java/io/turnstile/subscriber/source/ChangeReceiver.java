@@ -10,9 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
@@ -38,7 +36,6 @@ public final class ChangeReceiver implements AutoCloseable {
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
   private static final int MAX_QUEUED_BYTES = 2 * MAX_BATCH_BYTES;
-  private static final int MIN_BACKLOG_BYTES = MAX_BATCH_BYTES / 8;
   private static final int HEAP_BYTES_PER_BATCH = 128;
   private static final Duration STATUS_INTERVAL = Duration.ofMillis(100);
   private static final Duration IDLE_COMMIT_INTERVAL = Duration.ofMillis(500);
@@ -48,12 +45,12 @@ public final class ChangeReceiver implements AutoCloseable {
   private final PGReplicationStream messages;
   private final long stopLsn;
   private final long skipLsn;
-  private final ObjIntConsumer<Change> backlogListener;
   private volatile long storedLsn;
 
   // Guarded by this.
   private final Queue<Batch> batches = new ArrayDeque<>();
-  private final AtomicLong queuedBytes = new AtomicLong();
+  private long queuedBytes;
+  private long polledLsn;
   private @Nullable RuntimeException failure;
 
   /**
@@ -61,19 +58,14 @@ public final class ChangeReceiver implements AutoCloseable {
    *
    * @param stopLsn the last batch ends there, before the first transaction that commits at or after
    * @param skipLsn the commit LSN of a transaction to discard, or 0
-   * @param backlogListener gets the changes that will wait behind many others, with their sizes
    */
-  public ChangeReceiver(
-      SourceSlot.Stream stream,
-      long stopLsn,
-      long skipLsn,
-      ObjIntConsumer<Change> backlogListener) {
-    this.backlogListener = backlogListener;
+  public ChangeReceiver(SourceSlot.Stream stream, long stopLsn, long skipLsn) {
     connection = stream.connection();
     messages = stream.messages();
     this.stopLsn = stopLsn;
     this.skipLsn = skipLsn;
     storedLsn = stream.start().lsn();
+    polledLsn = storedLsn;
     Thread.ofPlatform().name("subscription-receiver").daemon().start(new Reader(storedLsn));
   }
 
@@ -101,20 +93,27 @@ public final class ChangeReceiver implements AutoCloseable {
     long sizeBytes = last.sizeBytes;
     while (last.isComplete()
         && sizeBytes < MAX_BATCH_BYTES
+        && !passesSkipLsn(last)
         && !batches.isEmpty()
         && batches.element().isComplete()) {
       last = batches.remove();
       changes.addAll(last.changes);
       sizeBytes += last.sizeBytes;
     }
-    queuedBytes.addAndGet(-sizeBytes);
+    polledLsn = Math.max(polledLsn, last.endLsn);
+    queuedBytes -= sizeBytes;
     notifyAll();
     return new Batch(changes, sizeBytes, last.endLsn, last.timestamp);
   }
 
+  /** A skip is committed before later transactions, whose failure needs another {@code skipLsn}. */
+  private synchronized boolean passesSkipLsn(Batch batch) {
+    return polledLsn <= skipLsn && skipLsn < batch.endLsn;
+  }
+
   /** Returns false if the queue is still full after {@code STATUS_INTERVAL}. */
   private synchronized boolean offerBatch(Batch batch) {
-    if (queuedBytes.get() >= MAX_QUEUED_BYTES) {
+    if (queuedBytes >= MAX_QUEUED_BYTES) {
       waitForChange(STATUS_INTERVAL);
       return false;
     }
@@ -122,7 +121,7 @@ public final class ChangeReceiver implements AutoCloseable {
       notifyAll();
     }
     batches.add(batch);
-    queuedBytes.addAndGet(batch.sizeBytes);
+    queuedBytes += batch.sizeBytes;
     return true;
   }
 
@@ -219,15 +218,12 @@ public final class ChangeReceiver implements AutoCloseable {
     }
 
     @Override
-    public void acceptChange(Change change, int changeBytes) {
+    public void acceptChange(Change change) {
       if (isDiscarding) {
         return;
       }
       changes.add(change);
-      sizeBytes += changeBytes;
-      if (queuedBytes.get() + sizeBytes >= MIN_BACKLOG_BYTES) {
-        backlogListener.accept(change, changeBytes);
-      }
+      sizeBytes += change.sizeBytes();
       if (sizeBytes >= MAX_BATCH_BYTES) {
         queueBatch(0, 0);
       }

@@ -18,7 +18,7 @@ final class PgOutputDecoder {
   interface Listener {
     void beginTransaction(long commitLsn);
 
-    void acceptChange(Change change, int sizeBytes);
+    void acceptChange(Change change);
 
     /** {@code commitTimestamp} is a {@code timestamptz} value. */
     void commitTransaction(long endLsn, long commitTimestamp);
@@ -59,8 +59,13 @@ final class PgOutputDecoder {
         skipBytes(message, 1);
         for (int i = 0; i < tableCount; i++) {
           listener.acceptChange(
-              new Change(Operation.TRUNCATE, getRelation(message), null, NO_FIELDS, commitLsn),
-              HEAP_BYTES_PER_FIELD);
+              new Change(
+                  Operation.TRUNCATE,
+                  getRelation(message),
+                  null,
+                  NO_FIELDS,
+                  commitLsn,
+                  HEAP_BYTES_PER_FIELD));
         }
       }
       case 'O', 'Y' -> {
@@ -102,8 +107,13 @@ final class PgOutputDecoder {
         operation == Operation.DELETE ? NO_FIELDS : readFields(message, relation);
     int fieldCount = newFields.length + (oldFields == null ? 0 : oldFields.length);
     listener.acceptChange(
-        new Change(operation, relation, oldFields, newFields, commitLsn),
-        message.limit() + HEAP_BYTES_PER_FIELD * (1 + fieldCount));
+        new Change(
+            operation,
+            relation,
+            oldFields,
+            newFields,
+            commitLsn,
+            message.limit() + HEAP_BYTES_PER_FIELD * (1 + fieldCount)));
   }
 
   private Change.Relation getRelation(ByteBuffer message) {

@@ -16,6 +16,7 @@ import io.turnstile.transaction.ThinkTime;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.contention.ContentionPolicy;
 import io.turnstile.transaction.snapshot.Keys;
+import io.turnstile.transaction.snapshot.Prefetcher;
 import io.turnstile.transaction.snapshot.Snapshot;
 import java.time.Duration;
 import java.util.List;
@@ -120,6 +121,16 @@ public final class OriginTransaction implements Transaction {
   @Override
   public boolean containsKey(byte[] key) {
     return reader.containsKey(key);
+  }
+
+  @Override
+  public Prefetcher getPrefetcher() {
+    return lifecycle.getSnapshot().getStoredView().getPrefetcher();
+  }
+
+  @Override
+  public void setPrefetchedEntries(List<Prefetcher.Entry> entries) {
+    lifecycle.getSnapshot().getStoredView().setPrefetchedEntries(entries);
   }
 
   @Override

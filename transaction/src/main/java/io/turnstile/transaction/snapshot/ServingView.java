@@ -9,6 +9,8 @@ import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.dispute.DisputeTracker;
 import io.turnstile.transaction.dispute.DisputeTracker.ReadGuard;
 import io.turnstile.transaction.dispute.Disputes;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +84,8 @@ public final class ServingView {
   private final ReadView view;
   private final DisputeTracker disputes;
   private final AtomicLong runningReadNumber = new AtomicLong();
+  private final Prefetcher prefetcher;
+  private List<Prefetcher.Entry> prefetchedEntries = List.of();
   private long readCount;
 
   /** Null until the first read, because creating it reads the store. */
@@ -90,6 +94,7 @@ public final class ServingView {
   ServingView(ReadView view, DisputeTracker disputes) {
     this.disputes = disputes;
     this.view = view;
+    prefetcher = new Prefetcher(view);
   }
 
   Cursor getCursor() {
@@ -100,6 +105,13 @@ public final class ServingView {
     startRead();
     try {
       getGuard().checkKey(key);
+      List<Prefetcher.Entry> entries = prefetchedEntries;
+      for (int i = 0; i < entries.size(); i++) {
+        Prefetcher.Entry entry = entries.get(i);
+        if (entry.source().equals(prefetcher) && Arrays.equals(entry.key(), key)) {
+          return entry.value();
+        }
+      }
       return view.get(key);
     } catch (ShardException e) {
       throw createNotServing(e);
@@ -117,6 +129,15 @@ public final class ServingView {
     } finally {
       endRead();
     }
+  }
+
+  public Prefetcher getPrefetcher() {
+    return prefetcher;
+  }
+
+  /** Replaces the entries that {@link #get} need not read. Those of another view are ignored. */
+  public void setPrefetchedEntries(List<Prefetcher.Entry> entries) {
+    prefetchedEntries = List.copyOf(entries);
   }
 
   public Disputes readDisputes() {
