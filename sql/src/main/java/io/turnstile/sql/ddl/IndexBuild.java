@@ -79,16 +79,7 @@ final class IndexBuild {
   }
 
   /** Writes all entries that no earlier build has reported in its {@link BuildProgress}. */
-  void writeEntries(int ignoredCount) {
-    try {
-      experiment = java.nio.file.Files.readString(java.nio.file.Path.of(System.getenv("EXPERIMENT_FILE"))).strip();
-    } catch (java.io.IOException e) {
-      throw new java.io.UncheckedIOException(e);
-    }
-    int threadCount = experiment.charAt(0) - '0';
-    if (threadCount == 0) {
-      return;
-    }
+  void writeEntries(int threadCount) {
     byte[] firstKey =
         steps.runStep(
             editor ->
@@ -102,9 +93,6 @@ final class IndexBuild {
               threadCount,
               range -> steps.runStep(editor -> scanRows(editor, range, firstKey, sorter)))
           .scanRange(declaration.primaryIndex().getKeyRange());
-      if (experiment.contains("scan")) {
-        return;
-      }
       try (ExecutorService executor = ParallelScan.createExecutor(threadCount + 1)) {
         writeChunks(
             sorter.sortEntries(executor, steps::checkInterruption),
@@ -117,7 +105,6 @@ final class IndexBuild {
   /** Adds the entries from {@code firstKey} on of one batch, and returns the next row's key. */
   private byte[] scanRows(
       SchemaEditor editor, KeyRange range, byte[] firstKey, EntrySorter sorter) {
-    lowerPriority();
     TableDefinition table = declaration.getTable(editor);
     IndexDefinition definition = change.findIndex(table).orElseThrow();
     var planner = new TablePlanner(editor.getCatalog());
@@ -181,33 +168,14 @@ final class IndexBuild {
     // The sequencer lets users' writes go first only beside a bulk commit.
     while (entries.hasNext()
         && (!CommitBytes.isBulk(sizeBytes)
-            || (chunk.size() < (experiment.contains("small") ? 1 : CHUNK_ENTRY_COUNT) && sizeBytes < CHUNK_BYTES))) {
+            || (chunk.size() < CHUNK_ENTRY_COUNT && sizeBytes < CHUNK_BYTES))) {
       chunk.add(entries.next());
       sizeBytes += chunk.getLast().key().length + chunk.getLast().value().length;
     }
     return chunk;
   }
 
-  private static volatile String experiment = "";
-
-  private static void lowerPriority() {
-    if (experiment.contains("nice")) {
-      try {
-var method = Class.forName("io.turnstile.server.SystemCalls").getDeclaredMethod("trySetNiceValue", int.class, int.class);
-method.setAccessible(true);
-method.invoke(null, 0, 12);
-} catch (ReflectiveOperationException e) { throw new IllegalStateException(e); }
-    }
-  }
-
   private void writeChunk(List<Entry> chunk) {
-    lowerPriority();
-    synchronized (experiment.contains("serial") ? this : chunk) {
-      writeChunkNow(chunk);
-    }
-  }
-
-  private void writeChunkNow(List<Entry> chunk) {
     for (int start = 0; start < chunk.size(); ) {
       List<Entry> remaining = chunk.subList(start, chunk.size());
       start +=
