@@ -52,6 +52,19 @@ final class RetryLockTest {
     simulation.await(startPut(createKey(1, 5)));
   }
 
+  @ParameterizedTest(name = "delaySeconds={0}")
+  @ValueSource(ints = {55, 65})
+  void lostAttemptsExpireAfterAMinute(int delaySeconds) {
+    ClientHistory history = loseAttempt(0, createKey(2, 0));
+    simulation.runFor(Duration.ofSeconds(delaySeconds));
+    beginRetry(history);
+
+    CompletableFuture<LogPosition> write = startPut(createKey(1, 99));
+
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(write.isDone()).isEqualTo(delaySeconds > 60);
+  }
+
   @ParameterizedTest(name = "areWritesRead={0}")
   @ValueSource(booleans = {false, true})
   void retriesQueueOnlyIfOneWritesWhatTheOtherReads(boolean areWritesRead) {

@@ -7,6 +7,9 @@ public final class ConflictHistory {
   private final LongPredicate isLockable;
   private volatile LostAttempts lostAttempts = LostAttempts.NONE;
 
+  /** When the last of {@link #lostAttempts} ended; meaningless if there are none. */
+  private volatile long lastLossNanos;
+
   /**
    * {@code isLockable} is false for a relation ID whose writers a transaction itself may wait for.
    */
@@ -24,5 +27,13 @@ public final class ConflictHistory {
 
   void setLostAttempts(LostAttempts attempts) {
     lostAttempts = attempts;
+  }
+
+  long getLastLossNanos() {
+    return lastLossNanos;
+  }
+
+  void setLastLossNanos(long timeNanos) {
+    lastLossNanos = timeNanos;
   }
 }

@@ -49,8 +49,17 @@ public final class ContendedStatements {
     retainedLosses = new RetainedLosses(maxLossBytes);
   }
 
-  RetainedLosses getRetainedLosses() {
-    return retainedLosses;
+  void setLostAttempts(ConflictHistory history, LostAttempts attempts) {
+    history.setLastLossNanos(clock.getMonotonicNanos());
+    retainedLosses.setLostAttempts(history, attempts);
+  }
+
+  /** An attempt that begins over a minute after its client's last loss is not a retry. */
+  void removeExpiredLosses(ConflictHistory history) {
+    if (history.getLostAttempts().count() > 0
+        && clock.getMonotonicNanos() - history.getLastLossNanos() > LIFETIME_NANOS) {
+      setLostAttempts(history, LostAttempts.NONE);
+    }
   }
 
   public boolean hasHotRows(long statementId) {

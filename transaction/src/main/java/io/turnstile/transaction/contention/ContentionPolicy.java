@@ -37,6 +37,7 @@ public final class ContentionPolicy {
   public ContentionPolicy(ContendedStatements statements, ConflictHistory conflicts) {
     this.statements = statements;
     this.conflicts = conflicts;
+    statements.removeExpiredLosses(conflicts);
   }
 
   /** Returns what to lock before the statement, at most once; usually nothing. */
@@ -46,7 +47,7 @@ public final class ContentionPolicy {
     }
     LostAttempts staged = statements.removeStagedLoss(statementId);
     if (staged.count() > conflicts.getLostAttempts().count()) {
-      setLostAttempts(staged);
+      statements.setLostAttempts(conflicts, staged);
     }
     LostAttempts attempts = conflicts.getLostAttempts();
     if (attempts.count() == 0 || !attempts.isRetriedBy(statementId)) {
@@ -119,14 +120,14 @@ public final class ContentionPolicy {
         conflicts
             .getLostAttempts()
             .add(loss, canWaitForRetryLocks, conflicts.getLockablePredicate());
-    setLostAttempts(attempts);
+    statements.setLostAttempts(conflicts, attempts);
     stagingStatementId.ifPresent(statementId -> statements.addStagedLoss(statementId, attempts));
   }
 
   /** Passes on the evidence of an attempt that had no conflict. */
   public synchronized void endAttempt(boolean hasCommittedWrites, Predicate<byte[]> wasWritten) {
     if ((hasCommittedWrites || isRetry) && conflicts.getLostAttempts().count() > 0) {
-      setLostAttempts(LostAttempts.NONE);
+      statements.setLostAttempts(conflicts, LostAttempts.NONE);
     }
     statementIdsByLockedKey.forEach(
         (key, statementId) -> {
@@ -136,9 +137,5 @@ public final class ContentionPolicy {
             statements.recordUnusedLock(statementId, key);
           }
         });
-  }
-
-  private void setLostAttempts(LostAttempts attempts) {
-    statements.getRetainedLosses().setLostAttempts(conflicts, attempts);
   }
 }
