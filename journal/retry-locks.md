@@ -84,6 +84,9 @@ revoked would have created it again before its waiter ran, without end. And a lo
 The first fix has a price. With 16 clients on 24 rows, node faults, and such a statement in two of five transactions, the most attempts rose from 4 or 5 to between 8 and 14, and 0.35 to 0.5% instead of 0.05% needed more than three.
 Granting the declaration regardless of conflicts would let overlapping retries starve a waiting commit, so it was not built. A declaration and a commit are still compared with every granted declaration.
 
+A session's lost attempts had no time limit either, so a statement that was never retried took its old locks at its next execution. They now expire a minute after the last loss,
+like the node's other evidence. A client that backs off for longer gets no locks, and can starve.
+
 ## Why one client is slower than PostgreSQL
 
 pgbench with the same statements, in ms, against PostgreSQL 15 with a quorum of one of two standbys, and before the next section's change:
