@@ -251,6 +251,23 @@ final class IndexBuildTest {
     assertIndexMatchesTable();
   }
 
+  /** Another node could publish it after the lock has passed to another session. */
+  @Test
+  void buildUnderAnAdvisoryLockIsNotTakenOverButCanBeRepeated() {
+    try (var holder = new TestSession(database)) {
+      holder.execute("SELECT pg_advisory_lock(1)");
+      runBeforeChunk(
+          1,
+          () -> {
+            takeOverBuilds();
+            assertThat(getIndex().isPublished()).isFalse();
+            otherNode.query(CREATE_UNIQUE);
+          });
+      assertThat(holder.execute(CREATE_UNIQUE).sqlState()).isEqualTo("42P07");
+    }
+    assertIndexMatchesTable();
+  }
+
   @Test
   void buildWithHeartbeatsIsNotTakenOver() {
     runBeforeChunk(

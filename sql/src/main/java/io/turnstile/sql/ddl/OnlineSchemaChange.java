@@ -36,7 +36,7 @@ import java.util.concurrent.CompletableFuture;
  * </ol>
  *
  * <p>A failure removes the declaration. After a crash it stays, and no query relies on it; an
- * {@link IndexBuildService} completes that of an index.
+ * {@link IndexBuildService} completes that of an index, unless its session held advisory locks.
  */
 public final class OnlineSchemaChange {
   /** An interrupted statement still waits this long for the removal of its declaration. */
@@ -184,7 +184,7 @@ public final class OnlineSchemaChange {
       if (declaration.change() instanceof PendingIndex) {
         throw new SqlException(
                 SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                "the index of table \"%s\" will be either completed or removed in the background: %s"
+                "the index of table \"%s\" may remain unfinished, or be completed or removed in the background: %s"
                     .formatted(declaration.tableName(), failure.getMessage()))
             .withHint("Look for it in pg_index.");
       }

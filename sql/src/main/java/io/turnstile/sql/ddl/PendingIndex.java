@@ -14,32 +14,43 @@ import java.util.Optional;
  * not this ID.
  */
 record PendingIndex(long relationId) implements PendingChange {
-  /** Declares the build of the unpublished {@code index}, unless an equal statement has. */
+  /**
+   * Declares the build of the unpublished {@code index}, unless an equal statement has. That of a
+   * session with advisory locks has no {@link BuildProgress}, because another node could publish it
+   * after the locks' revocation.
+   */
   static PendingIndex declareNewIndex(
       SchemaEditor editor, ObjectName tableName, IndexDefinition index) {
-    return index.build().isPresent()
-        ? new PendingIndex(index.relationId())
-        : declareBuild(editor, tableName, index, index.relationId(), index.layout());
+    var change = new PendingIndex(index.relationId());
+    if (index.build().isEmpty()) {
+      change.declareBuild(editor, tableName, index, index.layout());
+      if (!editor.getContext().getAdvisoryLocks().hasStoredLocks()) {
+        change.allowTakeover(editor, tableName);
+      }
+    }
+    return change;
   }
 
   /** Declares new entries in {@code layout} for the published {@code index}. */
   static PendingIndex declareRebuild(
       SchemaEditor editor, ObjectName tableName, IndexDefinition index, IndexLayout layout) {
-    return declareBuild(editor, tableName, index, editor.allocateId(), layout);
+    var change = new PendingIndex(editor.allocateId());
+    change.declareBuild(editor, tableName, index, layout);
+    change.allowTakeover(editor, tableName);
+    return change;
   }
 
-  private static PendingIndex declareBuild(
-      SchemaEditor editor,
-      ObjectName tableName,
-      IndexDefinition index,
-      long relationId,
-      IndexLayout layout) {
+  private void declareBuild(
+      SchemaEditor editor, ObjectName tableName, IndexDefinition index, IndexLayout layout) {
     TableDefinition table = editor.getCatalog().getTable(tableName);
     var build = new IndexDefinition.Build(relationId, layout, editor.allocateId());
     replaceIndex(editor, table, index, index.withBuild(Optional.of(build)));
-    new BuildProgress(relationId, table.id(), tableName, editor.getUserName(), 0, new byte[0])
+  }
+
+  private void allowTakeover(SchemaEditor editor, ObjectName tableName) {
+    long tableId = editor.getCatalog().getTable(tableName).id();
+    new BuildProgress(relationId, tableId, tableName, editor.getUserName(), 0, new byte[0])
         .write(editor.getTransaction());
-    return new PendingIndex(relationId);
   }
 
   /** A change of one index's entries does not end the addition of a primary key. */
