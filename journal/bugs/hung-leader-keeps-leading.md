@@ -1,12 +1,29 @@
-# A leader with hung workers keeps leading
+# A leader with hung workers kept leading
 
-**Open.** `bin/simulate 56144 1` at `45356db4` violates `progress`; no write is lost.
+Found by simulator seed 56,144 at `45356db4`, one of 100,000. It violated `progress`; no write was lost.
 
-The leader of three voters has hung worker pools, and the two others restart 27 ms later. Their recovery gates open, and their logs end at position 72, while the leader's ends at 77.
-They answer the leader, so they start no election, but they never take its last batches. For the minute of the check the leader reports that no majority can continue its log, and nothing commits.
-Invariant 11 requires the two healthy voters to go on.
+The leader of three voters had hung worker pools, and the two others restarted. Their recovery gates opened. They answered the leader, so they started no election,
+but they never took its last batches. The leader reported that no majority could continue its log, and nothing committed.
 
-**Hypothesis, not confirmed.** The leader needs a disk read to continue their logs, and that read hangs. `Leader.isStalled` takes the lack of progress for followers behind the retention,
-for whose copies a leader must stay. A leader whose own read is the cause should step down instead.
+**Cause.** The followers' logs ended at position 72 and the leader's at 77, so they refused its probe and reported their stored commit position, 57.
+That was before the leader's cached batches. A trace shows both reads from position 57 begin, and neither end. A hung sync of the log and a hung write of the vote were disk problems, but a hung read was not.
+The log's own thread still synced, so nothing made the leader step down. The followers' tails could not learn the commit position either, because only the leader knew it.
 
-**Test.** `SimulatorTest.resumesWhenTheFollowersOfALeaderWithHungWorkersRestart` runs the seed. Any change to the simulated code can move the seed off this case, so its passing proves no fix: that needs a directed test.
+**Fix.** `DiskMonitor` has one timeout for all three kinds of disk operation in the core. A voter none of whose pending reads has ended for 10 s takes no entries, and neither votes nor leads, until one ends.
+One or two voters are exempt: they have no majority without that node, so a read for a learner would stop writes that can otherwise continue.
+
+| Option | Verdict |
+|---|---|
+| Step down whenever `Leader.isStalled` | A leader must stay for the copies of followers behind the retention. It also has the most advanced log, and would win again. |
+| Step down only if stalled with a pending read | The node would remain a successor for transfers, and a leader whose learners never catch up. |
+| Probe at the leader's commit position, which needs no read | A follower behind that position still blocks its pipeline in the read, which would need its own timeout and a bound on abandoned reads. |
+| A hung read is a disk problem | Chosen: elections, transfers, polls, the replacement of voters and the status already handle those. |
+
+Reads that fail instead of hanging needed no change: the directed test with read errors resumed before the fix too.
+
+**Wrong guess.** The first directed test killed the followers under load, and passed without the fix: a follower stores its commit position with each batch, so that is usually within the cache.
+The followers must store several batches before the first of them commits.
+
+**Cost.** A counter for each read from disk. Writes resume about 10 s after the read began.
+
+**Tests.** `LeaderReadFaultTest`, whose cases with hung workers fail without the fix; `DiskFaultTest.leaderWithAHungLogReadStopsLeadingUntilTheReadReturns`, and `onlyVoterKeepsLeadingWhileALogReadHangs` for the exemption.

@@ -2,6 +2,8 @@ package io.turnstile.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.consensus.core.ConsensusProtocol;
+import io.turnstile.consensus.core.ConsensusProtocol.FetchRequest;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.log.Cursor;
 import io.turnstile.testing.SimulatedDisk.Operation;
@@ -10,6 +12,7 @@ import io.turnstile.testing.defect.WithDefect;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -223,6 +226,48 @@ final class DiskFaultTest {
     cluster.simulation.await(commit);
     cluster.simulation.runFor(Duration.ofMillis(100));
     assertThat(leader.consensus.isCommitOverdue()).isFalse();
+  }
+
+  @Test
+  void leaderWithAHungLogReadStopsLeadingUntilTheReadReturns() {
+    var cluster = new TestCluster(1, 3);
+    TestNode leader = cluster.waitForLeader();
+    List<Integer> followerIds = cluster.getFollowerIds();
+
+    var _ = startHungLogRead(cluster, leader);
+
+    cluster.waitForLeader(followerIds);
+    assertThat(leader.getWaitReason()).contains("a read of the change log has not returned");
+    leader.process.resumeThreads();
+    cluster.stopNode(followerIds.getFirst());
+    cluster.commitValue(100);
+    cluster.waitForConvergence();
+  }
+
+  @Test
+  void onlyVoterKeepsLeadingWhileALogReadHangs() {
+    var cluster = new TestCluster(1, 1);
+    TestNode leader = cluster.waitForLeader();
+
+    CompletableFuture<?> read = startHungLogRead(cluster, leader);
+
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+    assertThat(read).isNotDone();
+    assertThat(cluster.tryCommitValue(leader, 100, Duration.ofSeconds(1))).isPresent();
+  }
+
+  /** Fetches the log from its start, which is no longer cached. */
+  private static CompletableFuture<?> startHungLogRead(TestCluster cluster, TestNode node) {
+    for (int i = 0; i < 4; i++) {
+      cluster.commitValue(400_000);
+    }
+    cluster.waitForConvergence();
+    node.process.hangThread("consensus-log-reader");
+    return node.network.call(
+        TestCluster.getAddress(node.nodeId),
+        ConsensusProtocol.FETCH,
+        new FetchRequest(node.nodeId, TestCluster.INITIAL_CURSOR, TestCluster.INITIAL_CURSOR),
+        Duration.ofHours(1));
   }
 
   private static int countUnsyncedCommits() {

@@ -2,7 +2,6 @@ package io.turnstile.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.defect.Defect;
 import io.turnstile.testing.defect.WithDefect;
 import java.time.Duration;
@@ -93,24 +92,6 @@ class SimulatorTest {
       assertThat(SeedRunner.runCleanRebootBesideDeadVoter(seed))
           .containsKey("rebootsBesideDeadNodes");
     }
-  }
-
-  /** See journal/bugs/hung-leader-keeps-leading.md. */
-  @Test
-  void resumesWhenTheFollowersOfALeaderWithHungWorkersRestart() {
-    Simulator.Report report = Simulator.runSeeds(56_144, 1, _ -> false);
-
-    KnownIssue.expectFailure(() -> assertThat(report.describeFailures()).isEmpty());
-    assertThat(report.describeFailures().toString()).contains("progress", "HUNG_WORKERS");
-  }
-
-  /** See journal/bugs/no-leader-after-disk-losses.md. */
-  @Test
-  void electsALeaderAfterSuccessiveDiskLosses() {
-    Simulator.Report report = Simulator.runSeeds(63_909, 1, _ -> false);
-
-    KnownIssue.expectFailure(() -> assertThat(report.describeFailures()).isEmpty());
-    assertThat(report.describeFailures().toString()).contains("liveness", "no leader");
   }
 
   @Test

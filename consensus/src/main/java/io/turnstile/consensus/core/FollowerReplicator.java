@@ -189,7 +189,7 @@ final class FollowerReplicator {
       return;
     }
     current.isReading = true;
-    node.getIo()
+    node.getDiskMonitor()
         .readLog(
             current.next,
             maxRequestBytes,

@@ -41,7 +41,7 @@ public interface RaftIo {
   Optional<Voter> findPeer(int nodeId);
 
   /**
-   * * Runs {@code onDurable} once {@code vote} or a later one is on disk, which can be at once, or
+   * Runs {@code onDurable} once {@code vote} or a later one is on disk, which can be at once, or
    * {@code onFailure} if it cannot be written.
    */
   void saveVote(Vote vote, Runnable onDurable, Consumer<Throwable> onFailure);
@@ -59,7 +59,7 @@ public interface RaftIo {
   /** Writes and syncs the log, and then calls {@link RaftNode#onLogFlushed}. */
   void flushLog();
 
-  /** Reads committed batches that are no longer in memory. */
+  /** Reads committed batches that are no longer in memory. See {@link DiskMonitor#readLog}. */
   void readLog(Cursor cursor, int maxBytes, Consumer<ChangeLog.ReadResult> onResult);
 
   /** Runs {@code task} after the events that are already waiting. */

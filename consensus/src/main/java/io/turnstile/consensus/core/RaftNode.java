@@ -33,11 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class RaftNode {
   private static final Logger logger = LoggerFactory.getLogger(RaftNode.class);
 
-  /** Exceeds the time to write the largest batch to a slow disk. */
-  private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(10);
-
-  private static final Duration VOTE_RETRY_INTERVAL = Duration.ofMillis(500);
-
   private final int nodeId;
   private final ConsensusLog log;
   private final RaftIo io;
@@ -45,6 +40,7 @@ public final class RaftNode {
   private final Consensus.Listener listener;
   private final Follower follower = new Follower(this);
   private final Election election = new Election(this);
+  private final DiskMonitor diskMonitor = new DiskMonitor(this);
   private final LeaderMonitor leaderMonitor;
   private final MarkRecorder markRecorder;
   private final StopTokens stopTokens = new StopTokens();
@@ -53,13 +49,6 @@ public final class RaftNode {
   private volatile @Nullable Leader leader;
   private long tick;
   private int logResetCount;
-  private LogPosition syncedPosition = LogPosition.ZERO;
-  private long lastSyncTick;
-
-  /** The last tick at which no write of the vote was in progress, or another had begun. */
-  private long lastVoteIdleTick;
-
-  private long voteWriteCount;
 
   /** Whether a gate of this process has been open, so that the mark at its start is outdated. */
   private boolean hasGateOpened;
@@ -145,6 +134,10 @@ public final class RaftNode {
     return leaderMonitor;
   }
 
+  public DiskMonitor getDiskMonitor() {
+    return diskMonitor;
+  }
+
   public Optional<Leader> getLeader() {
     return Optional.ofNullable(leader);
   }
@@ -170,18 +163,7 @@ public final class RaftNode {
     if (io.getPauseGuard().isSuspended()) {
       return Optional.of("checking after a pause that --advertise still leads to this process");
     }
-    return hasElapsed(lastSyncTick, SYNC_TIMEOUT)
-        ? Optional.of("the change log has not synced for " + SYNC_TIMEOUT.toSeconds() + " s")
-        : log.findDiskProblem().or(this::findVoteProblem);
-  }
-
-  /**
-   * Returns why this node cannot store its term, so that it answers nothing but polls and fetches.
-   */
-  public Optional<String> findVoteProblem() {
-    return hasElapsed(lastVoteIdleTick, SYNC_TIMEOUT)
-        ? Optional.of("the term has not been stored for " + SYNC_TIMEOUT.toSeconds() + " s")
-        : io.findVoteWriteFailure().map(failure -> "cannot store the term: " + failure);
+    return diskMonitor.findProblem();
   }
 
   /** Advances all timers by {@link ConsensusTuning#TICK}. */
@@ -190,12 +172,7 @@ public final class RaftNode {
     io.getPauseGuard().onTick();
     LogState state = checkLog();
     gate.findFloor().ifPresent(floor -> openGate = new OpenGate(logResetCount, floor));
-    if (!state.syncedPosition().equals(syncedPosition)
-        || state.syncedPosition().equals(state.last().position())) {
-      syncedPosition = state.syncedPosition();
-      lastSyncTick = tick;
-    }
-    superviseVoteWrites();
+    diskMonitor.onTick(state);
     follower.sendAcknowledgments();
     if (leader != null) {
       leader.onTick();
@@ -470,19 +447,6 @@ public final class RaftNode {
     if (floor != null && !isStopped && state.resetCount() == logResetCount) {
       markRecorder.recordMark(
           new VoterMark(vote, floor, EntryId.getSynced(state), Optional.empty()));
-    }
-  }
-
-  private void superviseVoteWrites() {
-    if (!io.isSavingVote() || io.getVoteWriteCount() != voteWriteCount) {
-      voteWriteCount = io.getVoteWriteCount();
-      lastVoteIdleTick = tick;
-    }
-    // Without a leader's requests, nothing else would repeat a failed write.
-    if (io.findVoteWriteFailure().isPresent()
-        && !io.isSavingVote()
-        && tick % ConsensusTuning.toTicks(VOTE_RETRY_INTERVAL) == 0) {
-      io.saveVote(vote, () -> {}, _ -> {});
     }
   }
 

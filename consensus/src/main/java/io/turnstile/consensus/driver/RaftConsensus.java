@@ -503,7 +503,7 @@ public final class RaftConsensus implements Consensus {
    * journal/bugs/failing-voter-blocks-gate.md.
    */
   private <T> CompletableFuture<T> delayUnlessVoteIsUnwritable(T response) {
-    return getParts().node().findVoteProblem().isPresent()
+    return getParts().node().getDiskMonitor().findVoteProblem().isPresent()
         ? CompletableFuture.completedFuture(response)
         : delayUntilVoteIsSaved(response).exceptionally(_ -> response);
   }

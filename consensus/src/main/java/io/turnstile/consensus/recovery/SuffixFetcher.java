@@ -41,7 +41,8 @@ public final class SuffixFetcher {
                         : List.of()));
     node.getLog()
         .readCachedWithSuffix(start, maxBytes)
-        .ifPresentOrElse(respondWith, () -> node.getIo().readLog(start, maxBytes, respondWith));
+        .ifPresentOrElse(
+            respondWith, () -> node.getDiskMonitor().readLog(start, maxBytes, respondWith));
   }
 
   /** Runs {@code onEnd} when {@code holder} has nothing more to add, and after any failure. */
