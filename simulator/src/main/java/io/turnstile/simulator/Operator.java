@@ -1,11 +1,14 @@
 package io.turnstile.simulator;
 
+import io.turnstile.consensus.core.Quorums;
+import io.turnstile.consensus.core.VoterMark;
 import io.turnstile.consensus.driver.RaftConsensus;
 import io.turnstile.consensus.recovery.InDoubtAction;
 import io.turnstile.log.LogPosition;
 import io.turnstile.testing.InvariantViolation;
 import io.turnstile.testing.Simulation;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs the documented commands. After the faults it does only what the manual requires: it updates
  * {@code --join} and confirms moves after address changes. If a voter is permanently lost, it
- * confirms the disks of a majority that has lost its voter marks or has no open gate, and runs
+ * confirms the disks of a majority that lacks verifiable voter marks or an open gate, and runs
  * {@code recover} only if no majority has intact disks. A cluster that needs anything else violates
  * liveness.
  */
@@ -104,7 +107,7 @@ final class Operator {
       if (!hasIntervened && version.equals(cluster.getModel().getVersion()) && isVoterLost()) {
         if (!hasMajority(node -> !node.hasLostData())) {
           recoverCluster();
-        } else if (!hasMajority(Operator::canOpenGateByMark)) {
+        } else if (!hasMajority(this::canOpenGateByMark)) {
           confirmDisks(simulation.drawElement(cluster.getNodes()));
         }
       }
@@ -122,10 +125,38 @@ final class Operator {
     }
   }
 
-  private static boolean canOpenGateByMark(SimulatedNode node) {
+  private boolean canOpenGateByMark(SimulatedNode node) {
+    String state = node.describeState();
+    boolean asksForConfirmation = state.contains("turnstile node confirm-disks");
     return !node.hasLostData()
-        && node.getMachine().hasExactMark()
-        && !node.describeState().contains("no voter with an open gate");
+        && !state.contains("no voter with an open gate")
+        && node.getMachine()
+            .listExactMarks()
+            .anyMatch(mark -> !asksForConfirmation || canPeersVerifyMark(node, mark));
+  }
+
+  /**
+   * Returns whether the remaining members can exclude that the node has run since {@code mark}. It
+   * does not rely on the node's own report, so that a needless wait violates liveness.
+   */
+  private boolean canPeersVerifyMark(SimulatedNode node, VoterMark mark) {
+    List<Integer> heldNodeIds = listHeldNodeIds(_ -> true);
+    boolean hasLaterStartRecord =
+        cluster.getNodes().stream()
+            .flatMap(peer -> peer.getCore().getMembershipView().getMembership().stream())
+            .flatMap(view -> view.findMember(node.getHeldNodeId()).stream())
+            .anyMatch(member -> member.incarnation().isAfter(mark.getLastKnownEntry().position()));
+    boolean hasLostAllWitnesses =
+        mark.stop()
+            .filter(
+                stop ->
+                    !stop.witnessNodeIds().isEmpty()
+                        && Collections.disjoint(stop.witnessNodeIds(), heldNodeIds))
+            .isPresent();
+    return !hasLaterStartRecord
+        && !hasLostAllWitnesses
+        && Quorums.hasMajority(
+            node.getCore().getChangeLog().getState().voters(), heldNodeIds::contains);
   }
 
   private boolean isVoterWithLostData(SimulatedNode node) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** What a {@link SimulatedNode} has outside its disk. */
 final class SimulatedMachine implements Machine {
@@ -85,7 +86,11 @@ final class SimulatedMachine implements Machine {
   }
 
   boolean hasExactMark() {
-    return markStores.values().stream().anyMatch(store -> store.isExact);
+    return listExactMarks().findAny().isPresent();
+  }
+
+  Stream<VoterMark> listExactMarks() {
+    return markStores.values().stream().flatMap(store -> store.readExactMark().stream());
   }
 
   /** Acts as a container, in which nothing identifies the hardware. */
