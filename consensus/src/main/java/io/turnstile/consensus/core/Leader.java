@@ -1,7 +1,6 @@
 package io.turnstile.consensus.core;
 
 import io.turnstile.consensus.Consensus;
-import io.turnstile.consensus.core.ConsensusProtocol.CampaignRequest;
 import io.turnstile.log.Batch;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
@@ -13,14 +12,10 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,14 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Leader {
   private static final Logger logger = LoggerFactory.getLogger(Leader.class);
-  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SUCCESSOR_MAX_SILENCE = Duration.ofMillis(500);
-
-  /** After this silence of a majority, new batches would only outdate the followers' pre-votes. */
-  private static final Duration MAX_SENDING_SILENCE = Duration.ofMillis(75);
-
-  /** How long a removed voter still receives commits, while its tail takes over. */
-  private static final Duration REMOVED_VOTER_PERIOD = Duration.ofSeconds(2);
 
   private enum State {
     /** The term's first entry is not yet committed. */
@@ -56,7 +44,8 @@ public final class Leader {
   private final RaftNode node;
   private final long term;
   private final Batch firstBatch;
-  private final Map<Integer, FollowerReplicator> replicators = new TreeMap<>();
+  private final ReplicatorSet replicators;
+  private final QuorumSilence quorumSilence;
   private final Deque<Batch> proposals = new ArrayDeque<>();
   private final Deque<Waiter<Void>> confirmations = new ArrayDeque<>();
   private final Deque<Waiter<EntryId>> fences = new ArrayDeque<>();
@@ -86,13 +75,8 @@ public final class Leader {
   /** An earlier leader that has the uncommitted change on disk, and so need not answer; or 0. */
   private int changeHolderNodeId;
 
-  private long quorumSilenceTicks;
-
   /** Since when commits have waited for this node's present fsync alone. */
   private long diskWaitStartTick = Long.MAX_VALUE;
-
-  /** The end of the log when the majority fell silent, or null. */
-  private @Nullable LogPosition silencePosition;
 
   /** The end of what a majority of {@code voters} has in this term. No later leader can lack it. */
   private long replicatedPosition;
@@ -103,9 +87,9 @@ public final class Leader {
   private List<Voter> committedVoters = List.of();
   private Runnable changeListener = () -> {};
   private int learnerNodeId;
-  private @Nullable FollowerReplicator successor;
-  private @Nullable CampaignRequest campaignRequest;
-  private long transferTick;
+
+  /** Present exactly in {@link State#TRANSFERRING}. */
+  private @Nullable LeadershipTransfer transfer;
 
   /**
    * {@code predecessorNodeId} has proposed the log's last batch and sent it to this node, or is 0.
@@ -113,6 +97,8 @@ public final class Leader {
    */
   Leader(RaftNode node, LogState logState, int predecessorNodeId) {
     this.node = node;
+    replicators = new ReplicatorSet(node, this);
+    quorumSilence = new QuorumSilence(replicators);
     term = node.getTerm();
     lastProgressTick = node.getTick();
     lastCommitTick = node.getTick();
@@ -170,21 +156,18 @@ public final class Leader {
 
   /** Returns whether the node is this one, or has recently synced more of the log or all of it. */
   public boolean hasProgressedWithin(int nodeId, Duration duration) {
-    FollowerReplicator replicator = replicators.get(nodeId);
-    return nodeId == node.getNodeId()
-        || (replicator != null && replicator.hasProgressedWithin(duration));
+    return replicators.isLeaderOrMatches(nodeId, other -> other.hasProgressedWithin(duration));
   }
 
   /** Returns whether the node is this one, or has acknowledged an entry of this term. */
   public boolean hasAcknowledged(int nodeId) {
-    FollowerReplicator replicator = replicators.get(nodeId);
-    return nodeId == node.getNodeId()
-        || (replicator != null
-            && replicator.getMatchPosition() >= firstBatch.getEndCursor().position().value());
+    long firstPosition = firstBatch.getEndCursor().position().value();
+    return replicators.isLeaderOrMatches(
+        nodeId, other -> other.getMatchPosition() >= firstPosition);
   }
 
   public void recordProbe(int followerNodeId) {
-    FollowerReplicator replicator = replicators.get(followerNodeId);
+    FollowerReplicator replicator = replicators.findReplicator(followerNodeId);
     if (replicator != null) {
       replicator.recordProbe();
     }
@@ -205,7 +188,7 @@ public final class Leader {
     }
     var result = new CompletableFuture<Void>();
     confirmations.add(new Waiter<>(++confirmationRound, result));
-    sendToFollowers(false);
+    replicators.sendRequests(false);
     if (voters.size() == 1) {
       node.getIo().defer(this::advance);
     }
@@ -215,15 +198,13 @@ public final class Leader {
   /** Sends a request to each follower, and returns the round for {@link #hasConfirmedRound}. */
   public long startConfirmationRound() {
     long round = ++confirmationRound;
-    sendToFollowers(false);
+    replicators.sendRequests(false);
     return round;
   }
 
   /** Returns whether the node is this one, or has answered a request of {@code round} or later. */
   public boolean hasConfirmedRound(int nodeId, long round) {
-    FollowerReplicator replicator = replicators.get(nodeId);
-    return nodeId == node.getNodeId()
-        || (replicator != null && replicator.getConfirmedRound() >= round);
+    return replicators.isLeaderOrMatches(nodeId, other -> other.getConfirmedRound() >= round);
   }
 
   /** Completes with a committed entry that is newer than this call. */
@@ -243,7 +224,7 @@ public final class Leader {
   /** Sends committed batches to a node that is not a voter, instead of any earlier learner. */
   public void startLearner(Voter learner) {
     learnerNodeId = learner.nodeId();
-    replicators.put(learnerNodeId, new FollowerReplicator(node, this, learner));
+    replicators.startReplicator(learner);
   }
 
   /** Returns 0 if there is none. */
@@ -258,7 +239,7 @@ public final class Leader {
   /** Returns whether the learner has the log as far as it was committed a round trip ago. */
   public boolean isLearnerCaughtUp() {
     return learnerNodeId != 0
-        && Objects.requireNonNull(replicators.get(learnerNodeId)).isCaughtUp();
+        && Objects.requireNonNull(replicators.findReplicator(learnerNodeId)).isCaughtUp();
   }
 
   /** A change needs a committed entry of this term, and no other change in progress. */
@@ -294,17 +275,13 @@ public final class Leader {
   public CompletableFuture<Void> transferLeadership(IntPredicate isEligible) {
     if (state == State.STARTING || state == State.ACCEPTING) {
       Optional<FollowerReplicator> candidate =
-          replicators.values().stream()
-              .filter(other -> canSucceed(other.getNodeId()) && isEligible.test(other.getNodeId()))
-              .max(Comparator.comparingLong(FollowerReplicator::getMatchPosition));
+          replicators.findMostAdvanced(nodeId -> canSucceed(nodeId) && isEligible.test(nodeId));
       if (candidate.isEmpty()) {
         return CompletableFuture.completedFuture(null);
       }
       int nodeId = candidate.get().getNodeId();
       logger.info("Transferring leadership of term={} to nodeId={}", term, nodeId);
-      successor = candidate.get();
-      campaignRequest = new CampaignRequest(nodeId, term);
-      transferTick = node.getTick();
+      transfer = new LeadershipTransfer(node, term, candidate.get());
       transitionTo(State.TRANSFERRING);
       continueTransfer();
     }
@@ -329,11 +306,11 @@ public final class Leader {
   }
 
   boolean isMajoritySilent() {
-    return silencePosition != null;
+    return quorumSilence.isMajoritySilent();
   }
 
   long getQuorumSilenceTicks() {
-    return quorumSilenceTicks;
+    return quorumSilence.getSilenceTicks();
   }
 
   long getConfirmationRound() {
@@ -352,7 +329,7 @@ public final class Leader {
     if (isVoter(nodeId)) {
       // A successor counts this node as a holder of any uncommitted change that it has sent.
       LogPosition end = previousVoters.isEmpty() ? last.position() : node.markSyncedPosition();
-      return silencePosition == null ? end : LogPosition.min(end, silencePosition);
+      return quorumSilence.limitSendPosition(end);
     }
     LogPosition committed = node.getLog().getState().committed().position();
     return Quorums.contains(previousVoters, nodeId) && replicatedPosition > committed.value()
@@ -362,17 +339,19 @@ public final class Leader {
 
   /** Returns whether {@code replicator} may still send and process responses. */
   boolean isCurrent(FollowerReplicator replicator) {
-    return state != State.CLOSED && replicator.equals(replicators.get(replicator.getNodeId()));
+    return state != State.CLOSED
+        && replicator.equals(replicators.findReplicator(replicator.getNodeId()));
   }
 
   void onTick() {
-    measureQuorumSilence();
+    quorumSilence.onTick(node.getTick(), voters, last.position());
     if (commitPosition.equals(last.position())) {
       lastCommitTick = node.getTick();
     }
     Duration maxSilence = node.getTuning().election().multipliedBy(2);
     long responseTick =
-        getMajorityValue(voters, node.getTick(), FollowerReplicator::getLastResponseTick);
+        replicators.getMajorityValue(
+            voters, node.getTick(), FollowerReplicator::getLastResponseTick);
     IntPredicate hasProgressed = nodeId -> hasProgressedWithin(nodeId, maxSilence);
     if (!isMajoritySilent()
         && Quorums.hasMajority(voters, hasProgressed)
@@ -385,14 +364,14 @@ public final class Leader {
     }
     if (node.hasElapsed(responseTick, maxSilence)) {
       node.stepDown("no majority has answered for " + maxSilence.toMillis() + " ms");
-    } else if (state == State.TRANSFERRING && node.hasElapsed(transferTick, TRANSFER_TIMEOUT)) {
+    } else if (transfer != null && transfer.hasTimedOut()) {
       node.stepDown("the transfer has timed out");
     } else if (state != State.TRANSFERRING && diskProblem.isPresent()) {
       node.stepDown(diskProblem.get());
     } else {
       updateReplicators();
       advance();
-      sendToFollowers(true);
+      replicators.sendRequests(true);
     }
   }
 
@@ -410,7 +389,7 @@ public final class Leader {
       earlyPosition = synced.value();
     }
     if (!previousVoters.isEmpty()) {
-      sendToFollowers(false);
+      replicators.sendRequests(false);
     }
   }
 
@@ -426,16 +405,17 @@ public final class Leader {
       return;
     }
     long synced = logState.syncedPosition().value();
-    long position = getMajorityValue(voters, synced, FollowerReplicator::getMatchPosition);
+    long position =
+        replicators.getMajorityValue(voters, synced, FollowerReplicator::getMatchPosition);
     if (!previousVoters.isEmpty()) {
       if (canCommit(position) && position > replicatedPosition) {
         replicatedPosition = position;
-        node.getIo().defer(() -> sendToFollowers(false));
+        node.getIo().defer(() -> replicators.sendRequests(false));
       }
       position =
           Math.min(
               position,
-              getMajorityValue(
+              replicators.getMajorityValue(
                   previousVoters,
                   synced,
                   other ->
@@ -453,7 +433,8 @@ public final class Leader {
     }
     if (!confirmations.isEmpty()) {
       long round =
-          getMajorityValue(voters, confirmationRound, FollowerReplicator::getConfirmedRound);
+          replicators.getMajorityValue(
+              voters, confirmationRound, FollowerReplicator::getConfirmedRound);
       while (!confirmations.isEmpty() && confirmations.getFirst().threshold() <= round) {
         confirmations.removeFirst().result().complete(null);
       }
@@ -463,23 +444,9 @@ public final class Leader {
 
   /** Ends the term, after the node has left it. */
   void close() {
+    transfer = null;
     transitionTo(State.CLOSED);
     closed.complete(null);
-  }
-
-  private void measureQuorumSilence() {
-    long tick = node.getTick();
-    long startTick =
-        Math.min(
-            getMajorityValue(voters, tick, FollowerReplicator::getUnansweredSinceTick),
-            getMajorityValue(voters, tick, FollowerReplicator::getUnprobedSinceTick));
-    // A follower sends its probe at its next tick.
-    quorumSilenceTicks = Math.max(0, tick - 1 - startTick);
-    if (quorumSilenceTicks < ConsensusTuning.toTicks(MAX_SENDING_SILENCE)) {
-      silencePosition = null;
-    } else if (silencePosition == null) {
-      silencePosition = last.position();
-    }
   }
 
   /** An earlier term's entry on a majority can still be replaced, until one of this term is. */
@@ -520,7 +487,7 @@ public final class Leader {
       updateReplicators();
     }
     node.getIo().flushLog();
-    sendToFollowers(false);
+    replicators.sendRequests(false);
   }
 
   private void commitThrough(LogPosition position) {
@@ -563,61 +530,22 @@ public final class Leader {
   /** If the expected proposal does not follow, the next tick sends the commit position. */
   private void sendCommitUpdate() {
     isCommitUpdateDeferred = false;
-    sendToFollowers(!isAccepting() || !node.getListener().isProposalScheduled());
-  }
-
-  private void sendToFollowers(boolean isCommitUpdateDue) {
-    for (FollowerReplicator replicator : replicators.values()) {
-      replicator.sendRequests(isCommitUpdateDue);
-    }
+    replicators.sendRequests(!isAccepting() || !node.getListener().isProposalScheduled());
   }
 
   private void updateReplicators() {
-    for (Voter voter : Stream.concat(voters.stream(), previousVoters.stream()).toList()) {
-      if (voter.nodeId() != node.getNodeId()) {
-        replicators.computeIfAbsent(voter.nodeId(), _ -> new FollowerReplicator(node, this, voter));
-      }
-    }
-    replicators
-        .values()
-        .removeIf(
-            replicator -> {
-              int nodeId = replicator.getNodeId();
-              if (isVoter(nodeId)
-                  || isVoterOrLearner(nodeId)
-                  || Quorums.contains(previousVoters, nodeId)) {
-                replicator.recordNeeded();
-              }
-              return !replicator.wasNeededWithin(REMOVED_VOTER_PERIOD);
-            });
-  }
-
-  private long getMajorityValue(
-      List<Voter> configuration, long ownValue, ToLongFunction<FollowerReplicator> getValue) {
-    return Quorums.getMajorityValue(
-        configuration,
+    replicators.startMissingReplicators(voters);
+    replicators.startMissingReplicators(previousVoters);
+    replicators.removeUnneededReplicators(
         nodeId ->
-            nodeId == node.getNodeId()
-                ? ownValue
-                : getValue.applyAsLong(Objects.requireNonNull(replicators.get(nodeId))));
+            isVoter(nodeId)
+                || isVoterOrLearner(nodeId)
+                || Quorums.contains(previousVoters, nodeId));
   }
 
-  /** Asks the successor to stand once it has the whole log. */
   private void continueTransfer() {
-    CampaignRequest request = campaignRequest;
-    if (state == State.TRANSFERRING
-        && request != null
-        && successor != null
-        && successor.getMatchPosition() >= last.position().value()) {
-      campaignRequest = null;
-      node.getIo()
-          .send(
-              successor.getPeer(),
-              ConsensusProtocol.CAMPAIGN,
-              request,
-              ConsensusTuning.RPC,
-              _ -> {},
-              _ -> {});
+    if (transfer != null) {
+      transfer.requestCampaignIfCaughtUp(last.position());
     }
   }
 

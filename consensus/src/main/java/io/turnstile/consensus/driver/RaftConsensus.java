@@ -2,11 +2,7 @@ package io.turnstile.consensus.driver;
 
 import io.turnstile.consensus.Consensus;
 import io.turnstile.consensus.core.ConsensusProtocol;
-import io.turnstile.consensus.core.ConsensusProtocol.FenceResponse;
 import io.turnstile.consensus.core.ConsensusProtocol.PingRequest;
-import io.turnstile.consensus.core.ConsensusProtocol.PollResponse;
-import io.turnstile.consensus.core.ConsensusProtocol.RecoverRequest;
-import io.turnstile.consensus.core.ConsensusProtocol.Request;
 import io.turnstile.consensus.core.ConsensusProtocol.TermResponse;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.core.EntryId;
@@ -21,13 +17,9 @@ import io.turnstile.consensus.recovery.DiskConfirmation;
 import io.turnstile.consensus.recovery.ForcedRecovery;
 import io.turnstile.consensus.recovery.GateOpener;
 import io.turnstile.consensus.recovery.InDoubtAction;
-import io.turnstile.consensus.recovery.InDoubtProtocol;
-import io.turnstile.consensus.recovery.LogVerifier;
 import io.turnstile.consensus.recovery.MarkVerifier;
 import io.turnstile.consensus.recovery.RecoveryPlan;
 import io.turnstile.consensus.recovery.StopDeposit;
-import io.turnstile.consensus.recovery.SuffixFetcher;
-import io.turnstile.consensus.recovery.SuffixReader;
 import io.turnstile.consensus.voters.LatencyProber;
 import io.turnstile.consensus.voters.LeaderSelector;
 import io.turnstile.consensus.voters.VoterManager;
@@ -43,8 +35,6 @@ import io.turnstile.replication.MembershipView;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.transport.Network;
-import io.turnstile.transport.RpcMethod;
-import io.turnstile.transport.RpcMethod.Empty;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -57,9 +47,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the Raft core on an event loop: it serves the peers' requests, supplies the ticks, and calls
- * the policies for the gate, the voters and the leader's placement. Every node has one; it does
- * almost nothing unless the node is, or is becoming, a voter.
+ * Runs the Raft core on an event loop: it registers the {@link PeerHandlers}, supplies the ticks,
+ * and calls the policies for the gate, the voters and the leader's placement. Every node has one;
+ * it does almost nothing unless the node is, or is becoming, a voter.
  *
  * <p>The methods of {@link Consensus} run on the event loop; all others on any thread.
  */
@@ -211,8 +201,8 @@ public final class RaftConsensus implements Consensus {
     publishStatus(started);
     startNanos = environment.getClock().getMonotonicNanos();
     parts = started;
-    registerHandlers(node);
-    registerEvidenceHandlers(node, markStore.readLowerBound());
+    new PeerHandlers(environment, network, loop, membershipView, node)
+        .registerHandlers(markStore.readLowerBound());
     network.register(
         ConsensusProtocol.PING,
         Runnable::run,
@@ -368,166 +358,6 @@ public final class RaftConsensus implements Consensus {
               return mark.isPresent();
             },
             environment.createWorkerPool("consensus-stop-writer", 1));
-  }
-
-  private void registerEvidenceHandlers(RaftNode node, Optional<VoterMark> lowerBound) {
-    registerHandler(
-        ConsensusProtocol.VERIFY_MARK,
-        request ->
-            CompletableFuture.completedFuture(
-                MarkVerifier.handleRequest(node, membershipView.getMembership(), request)));
-    registerHandler(
-        ConsensusProtocol.DEPOSIT_TOKEN,
-        request -> CompletableFuture.completedFuture(StopDeposit.handleRequest(node, request)));
-    registerHandler(
-        ConsensusProtocol.CONFIRM_DISK,
-        _ -> CompletableFuture.completedFuture(DiskConfirmation.handleRequest(node, lowerBound)));
-  }
-
-  private void registerHandlers(RaftNode node) {
-    var publisher = new AcknowledgmentPublisher();
-    registerHandler(
-        ConsensusProtocol.AWAIT_ACKNOWLEDGMENT, poll -> publisher.handlePoll(poll.originNodeId()));
-    registerHandler(
-        ConsensusProtocol.APPEND,
-        request -> {
-          var response = new CompletableFuture<ConsensusProtocol.AppendResponse>();
-          node.handleAppend(request, response::complete);
-          publisher.publishWhenAcknowledged(
-              request, response.thenCompose(this::delayUntilVoteIsSaved));
-          return response;
-        });
-    // Answered on the socket's thread, so that a read waits for no append.
-    network.register(
-        ConsensusProtocol.GET_TERM,
-        Runnable::run,
-        request ->
-            CompletableFuture.completedFuture(
-                request.targetNodeId() == node.getNodeId()
-                    ? node.reportTerm()
-                    : TermResponse.UNKNOWN));
-    registerHandler(
-        ConsensusProtocol.VOTE,
-        request -> CompletableFuture.completedFuture(node.getElection().handleVote(request)));
-    registerHandler(
-        ConsensusProtocol.PROBE,
-        request -> {
-          node.getLeader().ifPresent(leader -> leader.recordProbe(request.followerNodeId()));
-          return CompletableFuture.completedFuture(
-              new ConsensusProtocol.ProbeResponse(node.getLeader().isPresent()));
-        });
-    registerHandler(
-        ConsensusProtocol.FETCH,
-        request -> {
-          var response = new CompletableFuture<ConsensusProtocol.FetchResponse>();
-          SuffixFetcher.handleFetch(node, request, response::complete);
-          return response;
-        });
-    registerHandler(
-        ConsensusProtocol.CAMPAIGN,
-        request -> {
-          node.getElection().handleCampaign(request);
-          return CompletableFuture.completedFuture(new Empty());
-        });
-    registerHandler(
-        ConsensusProtocol.POLL,
-        request -> {
-          // Read first, so that a log that is complete is never behind the view.
-          Optional<Membership> view = membershipView.getMembership();
-          return CompletableFuture.completedFuture(
-              new PollResponse(
-                  node.getNodeId(),
-                  view.map(Membership::term).orElse(0L),
-                  view.map(Membership::position).orElse(LogPosition.ZERO),
-                  node.handlePoll(request.minimumTerm())));
-        });
-    registerHandler(
-        ConsensusProtocol.FENCE,
-        _ ->
-            node.getLeader()
-                .map(leader -> leader.commitFence().thenApply(FenceResponse::new))
-                .orElseGet(RaftConsensus::failAsFollower));
-    network.register(
-        ConsensusProtocol.VERIFY_LOG, loop, new LogVerifier(environment, network, log)::verifyLog);
-    registerHandler(
-        InDoubtProtocol.READ_SUFFIX,
-        _ -> CompletableFuture.completedFuture(SuffixReader.readSuffix(log)));
-    registerHandler(ConsensusProtocol.RECOVER, request -> handleRecover(node, request));
-  }
-
-  /** Registers a handler whose result completes on the event loop. */
-  private <RequestT extends Request, ResponseT> void registerHandler(
-      RpcMethod<RequestT, ResponseT> method,
-      Function<RequestT, CompletableFuture<ResponseT>> handler) {
-    RaftNode node = getParts().node();
-    network.register(
-        method,
-        loop,
-        request -> {
-          if (request.targetNodeId() != node.getNodeId()) {
-            return CompletableFuture.failedFuture(
-                new RefusedException(
-                    "targetNodeId=%d reached nodeId=%d"
-                        .formatted(request.targetNodeId(), node.getNodeId())));
-          }
-          try {
-            return handler
-                .apply(request)
-                .thenCompose(
-                    response ->
-                        method.equals(ConsensusProtocol.POLL)
-                                || method.equals(ConsensusProtocol.FETCH)
-                            ? delayUnlessVoteIsUnwritable(response)
-                            : delayUntilVoteIsSaved(response));
-          } catch (RefusedException e) {
-            return CompletableFuture.failedFuture(e);
-          } catch (RuntimeException e) {
-            // The network would only report it to the caller, and leave the core half updated.
-            environment.halt("consensus failed in method=" + method.name(), e);
-            throw e;
-          }
-        });
-  }
-
-  private <T> CompletableFuture<T> delayUntilVoteIsSaved(T response) {
-    RaftNode node = getParts().node();
-    var result = new CompletableFuture<T>();
-    node.getIo()
-        .saveVote(node.getVote(), () -> result.complete(response), result::completeExceptionally);
-    return result;
-  }
-
-  /**
-   * A term that is only in memory lasts until a restart, which closes this node's own gate or finds
-   * the term in the mark. The node grants no vote and takes no entry meanwhile. See
-   * journal/bugs/failing-voter-blocks-gate.md.
-   */
-  private <T> CompletableFuture<T> delayUnlessVoteIsUnwritable(T response) {
-    return getParts().node().getDiskMonitor().findVoteProblem().isPresent()
-        ? CompletableFuture.completedFuture(response)
-        : delayUntilVoteIsSaved(response).exceptionally(_ -> response);
-  }
-
-  private CompletableFuture<Empty> handleRecover(RaftNode node, RecoverRequest request) {
-    Optional<String> diskProblem = node.findDiskProblem();
-    if (diskProblem.isPresent()) {
-      throw new RefusedException(diskProblem.get());
-    }
-    var result = new CompletableFuture<Empty>();
-    LogPosition end = ForcedRecovery.becomeOnlyVoter(node, request);
-    node.getIo().flushLog();
-    completeWhenCommitted(end, result);
-    return result;
-  }
-
-  /** Until its first commit, a restart of the new only voter looks like that of an old image. */
-  private void completeWhenCommitted(LogPosition position, CompletableFuture<Empty> result) {
-    if (log.getState().syncedPosition().isBefore(position)
-        || log.getState().committed().position().isBefore(position)) {
-      var _ = loop.schedule(ConsensusTuning.TICK, () -> completeWhenCommitted(position, result));
-    } else {
-      result.complete(new Empty());
-    }
   }
 
   private void runTick(Parts current) {

@@ -253,7 +253,7 @@ public enum Defect {
       case UNREPEATED_RELEASE ->
           List.of(replace("CommitClient", "lastOutcome != null && !lastOutcome.isDone()", "false"));
       case NO_LEADER_PROBES ->
-          List.of(replace("Leader", "::getUnprobedSinceTick", "::getUnansweredSinceTick"));
+          List.of(replace("QuorumSilence", "::getUnprobedSinceTick", "::getUnansweredSinceTick"));
       case VOTE_FOR_UNREACHABLE_CANDIDATE ->
           List.of(replace("LeaderMonitor", "unreachableNodeIds.add(nodeId);", ""));
       case VOTE_WITH_FAULTY_DISK ->
