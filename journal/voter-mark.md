@@ -119,5 +119,6 @@ sparing a single node would have left the known loss in place for it. Where ther
 
 - A run of the same ID on another machine is known to the peers only once its start record has committed. Until then, a restart of the original by its mark is as safe as a pause of the original.
 - A voter that is killed between the commit of its own start record and its receipt looks as if it had run elsewhere. Its next start beside a dead voter needs the command.
+- A voter behind the retention needs a majority of the voters in its own log, which can be an [old configuration](bugs/no-leader-after-disk-losses.md).
 - `confirm-disks` and `recover` cannot revoke a token at a witness that is cut off. If that witness returns with its term unchanged, an image of that clean stop opens once.
 - A clean reboot needs all witnesses, in their term. If one dies or restarts meanwhile, and the rest are no majority, the command is needed.
