@@ -2,39 +2,33 @@ package io.turnstile.backup;
 
 import io.turnstile.backup.ArchiveSources.Source;
 import io.turnstile.backup.BackupException.Kind;
-import io.turnstile.join.JoinStatus;
+import io.turnstile.backup.DivergenceSearch.SearchResult;
 import io.turnstile.log.Batch;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.CommitPoint;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
-import io.turnstile.log.SegmentScrubber;
 import io.turnstile.log.SlotCursor;
 import io.turnstile.log.Terms;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
 import io.turnstile.runtime.MalformedDataException;
-import io.turnstile.server.NodeStatus;
 import io.turnstile.server.backup.BackupProtocol;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -52,19 +46,7 @@ public final class ArchiveWriter implements AutoCloseable {
   private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration REPLAY_STALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration CERTIFICATE_RELOAD_INTERVAL = Duration.ofSeconds(2);
   private static final Duration SEARCH_RETRY_INTERVAL = Duration.ofSeconds(2);
-
-  /** The outcome of searching one member's log for the start of a new part. */
-  private sealed interface SearchResult {
-    record Found(Cursor start) implements SearchResult {}
-
-    /** The log begins after the divergence. */
-    record Missing() implements SearchResult {}
-
-    /** The divergence may be among the unreadable batches after {@code position}. */
-    record Unreadable(LogPosition position, ChangeLog.ReadResult result) implements SearchResult {}
-  }
 
   private final Environment environment;
   private final ClusterConnection cluster;
@@ -72,7 +54,8 @@ public final class ArchiveWriter implements AutoCloseable {
   private final LogArchive archive;
   private final ArchiveSources sources;
   private final ArchiveSlot slot;
-  private final EndpointPoller endpointPoller;
+  private final EndpointMonitor endpointMonitor;
+  private final ArchiveScrubber scrubber = new ArchiveScrubber();
   private final TableNames tableNames;
 
   /** How often each member has refused to continue the archive's present end. */
@@ -80,20 +63,20 @@ public final class ArchiveWriter implements AutoCloseable {
 
   private final ReadFailures readFailures = new ReadFailures();
 
-  /** One for each part, oldest first; none in a bucket. */
-  private final List<SegmentScrubber> scrubbers = new ArrayList<>();
-
   /** The log end of each replaying member when {@link #isReplayAdvancing} last saw it. */
   private final Map<Address, LogPosition> replayEndByAddress = new HashMap<>();
 
+  /** When an entry of {@link #replayEndByAddress} last changed. */
   private long lastReplayProgressNanos;
-  private int scrubberIndex;
+
+  /** When {@link #refusalCountByAddress} last became non-empty. */
   private long firstRefusalNanos;
+
+  /** The archive's last part; its commit point is the archive's end. */
   private ArchivePart part;
+
   private boolean hasReadCatalog;
   private long nextReportNanos = System.nanoTime();
-  private long nextCertificateReloadNanos = System.nanoTime();
-  private String lastCertificateProblem = "";
   private long nextWarningNanos = System.nanoTime();
   private String lastMessage = "";
 
@@ -104,16 +87,16 @@ public final class ArchiveWriter implements AutoCloseable {
     this.environment = environment;
     Path directory = archive.directory();
     this.cluster = cluster;
-    admitVersion(cluster.status());
+    EndpointMonitor.admitVersion(environment, cluster, cluster.status());
     network = cluster.network();
     this.archive = archive;
     sources = new ArchiveSources(network, cluster.listMemberAddresses());
-    endpointPoller = new EndpointPoller(cluster.endpoints());
     tableNames = new TableNames(archive.disk(), directory);
     slot = new ArchiveSlot(environment, cluster, sources, archive);
+    endpointMonitor = new EndpointMonitor(environment, cluster, archive, sources, slot);
     part = ArchivePart.openLastPart(environment, archive);
-    scrubbers.addAll(archive.createEarlierScrubbers());
-    part.enableVerification().ifPresent(scrubbers::add);
+    archive.createEarlierScrubbers().forEach(scrubber::addScrubber);
+    part.enableVerification().ifPresent(scrubber::addScrubber);
     String clusterId = cluster.status().clusterId();
     if (part.getBounds().isPresent() && !getEnd().clusterId().toString().equals(clusterId)) {
       part.close();
@@ -173,7 +156,7 @@ public final class ArchiveWriter implements AutoCloseable {
    */
   LogPosition archiveThrough(Optional<Cursor> target) {
     LogPosition targetPosition = target.map(Cursor::position).orElse(LogPosition.MAX);
-    runScrubbers(scrubbers, SegmentScrubber::checkMarkedSegments);
+    scrubber.checkMarkedSegments();
     EventLoop heartbeatLoop = environment.createEventLoop("archive-heartbeat");
     heartbeatLoop.scheduleRepeatedly(
         REPORT_INTERVAL, () -> sources.repeatReport(HEARTBEAT_INTERVAL));
@@ -185,14 +168,14 @@ public final class ArchiveWriter implements AutoCloseable {
       if (System.nanoTime() - nextReportNanos >= 0) {
         var _ = reportProgress();
       }
-      reloadCertificatesIfDue();
+      endpointMonitor.reloadCertificatesIfDue();
       Optional<Source> source = selectSource();
       if (source.isEmpty()) {
         handleMissingSource(target.isEmpty());
       } else if (copyBatches(source.get(), target.isEmpty())
           && !getEnd().position().isBefore(targetPosition)) {
         syncAndVerifyPart();
-        runScrubbers(scrubbers, SegmentScrubber::checkModifiedSegments);
+        scrubber.checkModifiedSegments();
         reportProgress().join();
         target.ifPresent(this::checkContainsTarget);
         if (!isTargetCommitted) {
@@ -208,7 +191,7 @@ public final class ArchiveWriter implements AutoCloseable {
       }
       if (source.isEmpty() || !source.get().getEnd().isAfter(getEnd().position())) {
         if (target.isEmpty()) {
-          checkEndpoints();
+          endpointMonitor.checkEndpoints();
         }
         LockSupport.parkNanos(POLL_INTERVAL.toNanos());
       }
@@ -241,66 +224,10 @@ public final class ArchiveWriter implements AutoCloseable {
     }
   }
 
-  private void reloadCertificatesIfDue() {
-    if (System.nanoTime() - nextCertificateReloadNanos >= 0) {
-      nextCertificateReloadNanos = System.nanoTime() + CERTIFICATE_RELOAD_INTERVAL.toNanos();
-      String problem = cluster.reloadCertificates().orElse("");
-      if (!problem.isEmpty() && !problem.equals(lastCertificateProblem)) {
-        logger.warn("Cannot reload the certificates; the previous ones stay in use: {}", problem);
-      }
-      lastCertificateProblem = problem;
-    }
-  }
-
-  /**
-   * Learns the members from {@code --endpoints} again, and fails if another cluster serves there,
-   * unless the archive's own also does and has a sequencer. A replica answers long after its voters
-   * are lost.
-   */
-  private void checkEndpoints() {
-    List<Source> answeringSources = sources.listSources();
-    boolean hasSequencer = answeringSources.stream().anyMatch(source -> source.log().isSequencer());
-    List<NodeStatus> otherStatuses = new ArrayList<>();
-    for (NodeStatus status : endpointPoller.takeStatuses()) {
-      if (!status.clusterId().equals(cluster.status().clusterId())) {
-        if (status.state() == JoinStatus.State.SERVING) {
-          otherStatuses.add(status);
-        }
-      } else if (hasSequencer) {
-        return;
-      } else if (answeringSources.isEmpty()) {
-        sources.addMemberAddresses(ClusterConnection.listMemberAddresses(status));
-      }
-    }
-    if (otherStatuses.isEmpty()) {
-      return;
-    }
-    try (var other = ClusterConnection.open(cluster.endpoints(), otherStatuses.getFirst())) {
-      // That cluster then keeps its log, and raises the alert until it has an archive.
-      try {
-        var _ = other.changeSlots(List.of(slot.createAcquisition(SlotCursor.UNKNOWN)));
-      } catch (BackupException e) {
-        logger.warn("The other cluster keeps no log for an archive: {}", e.getMessage());
-      }
-      throw new BackupException(
-          Kind.MISMATCH,
-          "directory=%s is an archive of cluster %s; --endpoints now has cluster %s. Archive to a new directory, take a backup, and run 'turnstile log release'"
-              .formatted(
-                  archive.directory(), cluster.status().clusterId(), other.status().clusterId()));
-    }
-  }
-
-  /** Marks the archive with the cluster's version, or throws if this release cannot read that. */
-  private void admitVersion(NodeStatus status) {
-    if (status.clusterId().equals(cluster.status().clusterId())) {
-      environment.getVersionGate().admitVersion(ClusterConnection.getClusterVersion(status));
-    }
-  }
-
   private CompletableFuture<Void> reportProgress() {
     nextReportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
     CommitPoint durablePoint = explainDamage(part::syncIfDue);
-    runScrubbers(selectScrubbers(), SegmentScrubber::runStep);
+    scrubber.runStep();
     dueEnd =
         sources.listSources().stream()
             .map(Source::getEnd)
@@ -449,7 +376,7 @@ public final class ArchiveWriter implements AutoCloseable {
       handleRefusal(source, describeRefusal(source, getEnd().position(), result), shouldWait);
     } catch (CompletionException e) {
       // A response with a batch of a later cluster version is malformed as a whole.
-      endpointPoller.takeStatuses().forEach(this::admitVersion);
+      endpointMonitor.admitReportedVersions();
       handleReadFailure(source, String.valueOf(Futures.unwrapFailure(e).getMessage()), shouldWait);
     }
     sources.skipSource(source);
@@ -487,31 +414,6 @@ public final class ArchiveWriter implements AutoCloseable {
           e.getMessage()
               + " while the archiver was running. If that path has an intact copy, repeat the command. Otherwise archive to a new directory, and then take a backup");
     }
-  }
-
-  /** Returns the scrubber of the last part, and those of the earlier parts in turn. */
-  private List<SegmentScrubber> selectScrubbers() {
-    if (scrubbers.size() <= 1) {
-      return scrubbers;
-    }
-    scrubberIndex = (scrubberIndex + 1) % (scrubbers.size() - 1);
-    return List.of(scrubbers.getLast(), scrubbers.get(scrubberIndex));
-  }
-
-  private static void runScrubbers(
-      List<SegmentScrubber> selectedScrubbers, Consumer<SegmentScrubber> check) {
-    try {
-      selectedScrubbers.forEach(check);
-    } catch (MalformedDataException e) {
-      throw new BackupException(
-          Kind.MISMATCH,
-          e.getMessage()
-              + ", so no restore can pass it. Put an intact copy at that path, or run 'turnstile log prune' with a later backup, and repeat the command. Otherwise archive to a new directory, and then take a backup");
-    }
-  }
-
-  private ChangeLog.ReadResult fetchAfter(Source source, Cursor cursor) {
-    return sources.waitForResponse(source, LogCopier.startFetch(network, source.address(), cursor));
   }
 
   /** A member with a failed read is also selected if it is the first to report a new record. */
@@ -621,10 +523,11 @@ public final class ArchiveWriter implements AutoCloseable {
       return;
     }
     List<Address> unreachableAddresses = new ArrayList<>(members.unreachableAddresses());
+    var search = new DivergenceSearch(network, archive, sources, getRecoveryCount());
     List<String> refusals = new ArrayList<>();
     for (Source source : candidates) {
       try {
-        switch (searchPartStart(source)) {
+        switch (search.searchPartStart(source)) {
           case SearchResult.Found(Cursor start) -> {
             startPart(start);
             return;
@@ -663,87 +566,8 @@ public final class ArchiveWriter implements AutoCloseable {
     tableNames.writeIfChanged();
     part.close();
     part = ArchivePart.createNextPart(environment, archive);
-    part.enableVerification().ifPresent(scrubbers::add);
+    part.enableVerification().ifPresent(scrubber::addScrubber);
     part.reset(start);
-  }
-
-  private SearchResult searchPartStart(Source source) {
-    Optional<Cursor> commonStart = findCommonSegmentStart(source);
-    if (commonStart.isPresent()) {
-      return searchDivergence(source, commonStart.get().position());
-    }
-    if (archive.listSegmentStarts().stream().anyMatch(source.getStart()::isAfter)) {
-      return new SearchResult.Missing();
-    }
-    // The archive's first cursor is either unreadable on source, or discarded.
-    SearchResult result = searchDivergence(source, LogPosition.ZERO);
-    return result instanceof SearchResult.Missing ? searchStartBeforeRecovery(source) : result;
-  }
-
-  /**
-   * Searches from {@code start} for the last batch boundary that the archive shares with {@code
-   * source}. Hashes are chained, so a shared boundary also confirms unreadable batches before it.
-   */
-  private SearchResult searchDivergence(Source source, LogPosition start) {
-    var outcome = new AtomicReference<SearchResult>(new SearchResult.Missing());
-    Deque<Batch> fetched = new ArrayDeque<>();
-    archive.visitBatches(
-        start.plus(1),
-        LogPosition.MAX,
-        batch -> {
-          Cursor previous = batch.getPreviousCursor();
-          if (fetched.isEmpty()) {
-            ChangeLog.ReadResult result = fetchAfter(source, previous);
-            if (result instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)) {
-              fetched.addAll(batches);
-            } else if (!(result instanceof ChangeLog.ReadResult.Diverged)) {
-              if (!(outcome.get() instanceof SearchResult.Unreadable)) {
-                outcome.set(new SearchResult.Unreadable(previous.position(), result));
-              }
-              return true;
-            }
-          }
-          Batch next = fetched.poll();
-          if (next == null) {
-            return false;
-          }
-          boolean isShared = next.getEndCursor().equals(batch.getEndCursor());
-          outcome.set(new SearchResult.Found(isShared ? batch.getEndCursor() : previous));
-          return isShared;
-        });
-    return outcome.get();
-  }
-
-  /**
-   * An archive whose batches are all discarded continues at the start of the log of {@code source},
-   * unless that log begins after the recovery and so lacks commits of the new history.
-   */
-  private SearchResult searchStartBeforeRecovery(Source source) {
-    Cursor start = source.log().bounds().start();
-    ChangeLog.ReadResult result = fetchAfter(source, start);
-    if (!(result instanceof ChangeLog.ReadResult.Batches(List<Batch> batches))) {
-      return new SearchResult.Unreadable(start.position(), result);
-    }
-    return !batches.isEmpty()
-            && Terms.getRecoveryCount(batches.getFirst().getTerm()) <= getRecoveryCount()
-        ? new SearchResult.Found(start)
-        : new SearchResult.Missing();
-  }
-
-  private Optional<Cursor> findCommonSegmentStart(Source source) {
-    for (LogPosition start : archive.listSegmentStarts().reversed()) {
-      if (start.isBefore(source.getStart())) {
-        break;
-      }
-      Cursor cursor = archive.findCursor(start).orElse(null);
-      if (cursor != null
-          && fetchAfter(source, cursor) instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)
-          && !batches.isEmpty()) {
-        return Optional.of(cursor);
-      }
-    }
-    Cursor oldest = source.log().bounds().start();
-    return archive.findCursor(oldest.position()).filter(oldest::equals);
   }
 
   private BackupException createGapError(Source oldest) {
