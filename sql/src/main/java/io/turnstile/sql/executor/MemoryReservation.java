@@ -12,11 +12,8 @@ final class MemoryReservation extends Workspace {
   /** The size of an entry of a hash table, without key and value. */
   static final int HASH_ENTRY_BYTES = 64;
 
-  private final Frame frame;
-
   MemoryReservation(Frame frame) {
     super(frame);
-    this.frame = frame;
   }
 
   /** Releases the memory if {@code opener} fails, because the statement can defer that error. */
@@ -38,17 +35,6 @@ final class MemoryReservation extends Workspace {
 
   void add(@Nullable Object value, long overheadBytes) {
     reserveBytes(MemoryPool.estimateSizeBytes(value) + overheadBytes);
-  }
-
-  /** Releases an added {@code value}, but not its overhead. */
-  void replaceWithNull(@Nullable Object value) {
-    remove(value, 0);
-  }
-
-  /** Returns a cursor over {@code rows} that releases this memory when it is closed. */
-  RowCursor openCursor(int[] slots, Iterable<@Nullable Object[]> rows) {
-    RowCursor cursor = RowCursor.ofRows(frame, slots, rows);
-    return wrapCursor(cursor, cursor::advance);
   }
 
   /** Releases a {@code value} that was added with {@code overheadBytes}. */

@@ -201,7 +201,9 @@ final class AccessPath implements ScanPath {
     if (component >= index.getComponentCount()) {
       return false;
     }
-    return state.isEquivalent(expression.stripRelabeling(), keys.get(component).stripRelabeling());
+    return state
+        .getEquivalence()
+        .isEquivalent(expression.stripRelabeling(), keys.get(component).stripRelabeling());
   }
 
   private int getSlot(int component) {

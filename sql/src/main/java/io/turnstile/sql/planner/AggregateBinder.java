@@ -85,7 +85,9 @@ final class AggregateBinder {
     var value = new Leaves.Temporary(slot, argument.type());
     keys.replaceAll(
         key ->
-            state.isEquivalent(key.expression().stripRelabeling(), argument.stripRelabeling())
+            state
+                    .getEquivalence()
+                    .isEquivalent(key.expression().stripRelabeling(), argument.stripRelabeling())
                 ? new Sort.Key(value, key.isDescending(), key.isNullsFirst())
                 : key);
     return new Operations.Let(slot, argument, value);
@@ -100,10 +102,10 @@ final class AggregateBinder {
     for (Aggregate other : aggregates) {
       if (other.function().name().equals(call.name())
           && other.isDistinct() == call.isDistinct()
-          && state.isSameOrder(other.orderBy(), orderBy)
+          && state.getEquivalence().isSameOrder(other.orderBy(), orderBy)
           && orderBy.stream().noneMatch(key -> key.expression().isVolatile())
-          && state.isEquivalent(other.filter(), filter)
-          && state.isEquivalent(other.arguments(), arguments)
+          && state.getEquivalence().isEquivalent(other.filter(), filter)
+          && state.getEquivalence().isEquivalent(other.arguments(), arguments)
           && arguments.stream().noneMatch(Expression::isVolatile)
           && !filter.isVolatile()) {
         return other.slot();
@@ -121,7 +123,8 @@ final class AggregateBinder {
     for (Statement.SortItem item : call.orderBy()) {
       Expression key = argumentBinder.bind(item.expression());
       if (call.isDistinct()
-          && writtenArguments.stream().noneMatch(argument -> state.isEquivalent(argument, key))) {
+          && writtenArguments.stream()
+              .noneMatch(argument -> state.getEquivalence().isEquivalent(argument, key))) {
         throw new SqlException(
             SqlState.INVALID_COLUMN_REFERENCE,
             "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");

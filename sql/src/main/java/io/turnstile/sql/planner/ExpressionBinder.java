@@ -181,7 +181,7 @@ record ExpressionBinder(
   private Expression bindColumn(ColumnReference column) {
     Namespace.Field field = scope.resolveColumn(column.tableName(), column.columnName());
     findViewAnalyzer().ifPresent(analyzer -> analyzer.recordColumn(column, field, scope));
-    state.putResolvedColumn(column, field.expression());
+    state.getEquivalence().putResolvedColumn(column, field.expression());
     return useField(field.expression());
   }
 
@@ -252,7 +252,7 @@ record ExpressionBinder(
   SubqueryExpressions.Subplan createSubplan(
       Statement.Query syntax, QueryPlan query, SubplanKind kind) {
     var subplan = new SubqueryExpressions.Subplan(query, kind, state.allocateCache(new BitSet()));
-    state.putSubquerySource(subplan, syntax, scope);
+    state.getEquivalence().putSubquerySource(subplan, syntax, scope);
     return subplan;
   }
 

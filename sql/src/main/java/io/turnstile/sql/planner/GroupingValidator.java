@@ -57,7 +57,7 @@ final class GroupingValidator {
           }
         });
     if (!expression.getSlots().intersects(varyingSlots)
-        || keys.stream().anyMatch(key -> state.isEquivalent(key, expression))) {
+        || keys.stream().anyMatch(key -> state.getEquivalence().isEquivalent(key, expression))) {
       return;
     }
     if (expression.operands().isEmpty()) {

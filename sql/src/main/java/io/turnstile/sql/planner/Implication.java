@@ -85,7 +85,9 @@ final class Implication {
 
   private @Nullable Object findLimit(Comparison comparison) {
     Expression limit = comparison.right().getFirst().stripRelabeling();
-    return isConflictTarget ? matcher.findConstantValue(limit) : state.findConstantValue(limit);
+    return isConflictTarget
+        ? matcher.findConstantValue(limit)
+        : state.getLiterals().findConstantValue(limit);
   }
 
   private boolean isImpliedByComparison(Expression required, Comparison given) {

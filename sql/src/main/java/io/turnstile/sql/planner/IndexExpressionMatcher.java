@@ -56,7 +56,7 @@ final class IndexExpressionMatcher {
       return false;
     } else if (!readsSharedValue(left)
         && !readsSharedValue(right)
-        && state.isEquivalent(left, right)) {
+        && state.getEquivalence().isEquivalent(left, right)) {
       return true;
     }
     Expression first = normalizeRoot(left);
@@ -69,7 +69,7 @@ final class IndexExpressionMatcher {
     List<Expression> firstOperands = first.operands();
     List<Expression> secondOperands = second.operands();
     if (firstOperands.isEmpty()) {
-      return state.isEquivalent(first, second);
+      return state.getEquivalence().isEquivalent(first, second);
     }
     // The operand types of a call select its overload.
     return first.getClass() == second.getClass()
@@ -250,7 +250,7 @@ final class IndexExpressionMatcher {
     if (expression instanceof Constant constant) {
       return constant.value();
     } else if (expression instanceof Leaves.BoundLiteral literal) {
-      return state.pinLiteralValue(literal);
+      return state.getLiterals().pinLiteralValue(literal);
     }
     Object value = evaluateConstant(expression.operands().getFirst());
     if (value == null || expression instanceof Operations.Relabeling) {

@@ -13,22 +13,14 @@ import io.turnstile.sql.executor.CommonTableScan;
 import io.turnstile.sql.executor.PlanNode;
 import io.turnstile.sql.executor.QueryPlan;
 import io.turnstile.sql.executor.ResultCache;
-import io.turnstile.sql.executor.Sort;
-import io.turnstile.sql.executor.SubqueryExpressions.Subplan;
-import io.turnstile.sql.expression.Containers;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.sql.expression.MemoryPool;
-import io.turnstile.sql.expression.Operations;
-import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.QualifiedName;
-import io.turnstile.sql.parser.Statement;
-import io.turnstile.sql.parser.SyntaxComparison;
 import io.turnstile.sql.systemcatalog.SystemCatalog;
 import io.turnstile.sql.systemcatalog.SystemRelations;
 import io.turnstile.sql.type.CancellationChecks;
 import io.turnstile.sql.type.CastContext;
-import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -79,14 +71,12 @@ final class PlanningState {
   /** A volatile key, and the column into which it is computed. */
   record VolatileKey(Expression expression, Leaves.Column column) {}
 
-  private record SubquerySource(Statement.Query syntax, Scope scope) {}
-
   private final Catalog catalog;
   private final List<TableSource> tableSources = new ArrayList<>();
   private final SqlType[] parameterTypes;
   private final int nodeLimit;
-  private final List<Leaves.BoundLiteral> literals = new ArrayList<>();
-  private final BitSet pinnedLiteralIndexes = new BitSet();
+  private final LiteralBindings literals = new LiteralBindings();
+  private final ExpressionEquivalence equivalence = new ExpressionEquivalence(literals);
   private final Collations collations = new Collations();
   private final BitSet usedSlots = new BitSet();
   private final BitSet computedSlots = new BitSet();
@@ -107,10 +97,6 @@ final class PlanningState {
       new IdentityHashMap<>();
   private final IdentityHashMap<Scope, List<VolatileKey>> volatileSortKeys =
       new IdentityHashMap<>();
-  private final IdentityHashMap<ExpressionSyntax, Expression> resolvedColumns =
-      new IdentityHashMap<>();
-  private final IdentityHashMap<Expression, SubquerySource> subquerySources =
-      new IdentityHashMap<>();
   private final NameResolver storedNames;
   private NameResolver names;
   private boolean canRemoveReferencedKeys;
@@ -119,8 +105,6 @@ final class PlanningState {
   private @Nullable TypeAnnotator typeAnnotator;
   private @Nullable PlanEstimates estimates;
   private boolean hasTypedLists;
-  private SqlTimeZone literalZone = SqlTimeZone.UTC;
-  private boolean isLiteralZonePinned;
   private int viewDepth;
   private int systemCatalogSlot = -1;
   private int slotCount;
@@ -462,7 +446,7 @@ final class PlanningState {
 
   private Expression replaceVolatileKey(List<VolatileKey> keys, Expression expression) {
     for (VolatileKey key : keys) {
-      if (isEquivalent(key.expression, expression)) {
+      if (equivalence.isEquivalent(key.expression, expression)) {
         return key.column;
       }
     }
@@ -540,160 +524,17 @@ final class PlanningState {
   }
 
   Leaves.BoundLiteral bindLiteral(int literalIndex, String text, SqlType type) {
-    literals.add(new Leaves.BoundLiteral(allocateSlots(1), type, literalIndex, text));
-    return literals.getLast();
+    var literal = new Leaves.BoundLiteral(allocateSlots(1), type, literalIndex, text);
+    literals.addLiteral(literal);
+    return literal;
   }
 
-  List<Leaves.BoundLiteral> getLiterals() {
+  LiteralBindings getLiterals() {
     return literals;
   }
 
-  /** Records that the plan is valid only for this value of the literal. */
-  void pinLiteral(int literalIndex) {
-    if (literalIndex >= 0) {
-      pinnedLiteralIndexes.set(literalIndex);
-    }
-  }
-
-  /** Sets the zone of the {@code timestamptz} literals without an offset. */
-  void setLiteralZone(SqlTimeZone zone) {
-    literalZone = zone;
-  }
-
-  /** Returns the value of {@code literal}, and records that the plan is valid only for it. */
-  Object pinLiteralValue(Leaves.BoundLiteral literal) {
-    pinLiteral(literal.literalIndex());
-    isLiteralZonePinned |= Coercions.dependsOnTimeZone(literal.type());
-    return literal.type().parseText(literal.text(), literalZone);
-  }
-
-  /** Returns null if the plan is valid in every time zone. */
-  @Nullable SqlTimeZone findPinnedZone() {
-    return isLiteralZonePinned ? literalZone : null;
-  }
-
-  /** Returns the literals that executions can vary. The parser or planner consumed the others. */
-  BitSet getVariableLiteralIndexes() {
-    var indexes = new BitSet();
-    literals.forEach(literal -> indexes.set(literal.literalIndex()));
-    indexes.andNot(pinnedLiteralIndexes);
-    return indexes;
-  }
-
-  /** Returns whether two expressions compute the same value, and pins the literals compared. */
-  boolean isEquivalent(Expression left, Expression right) {
-    CancellationChecks.checkCancellation();
-    if (left.type() != right.type()) {
-      return false;
-    } else if (left instanceof Leaves.Column first && right instanceof Leaves.Column second) {
-      return first.slot() == second.slot();
-    } else if (isConstant(left) && isConstant(right)) {
-      return getCanonicalText(left).equals(getCanonicalText(right));
-    } else if (left instanceof Subplan first
-        && right instanceof Subplan second
-        && isRepetition(first, second)) {
-      return true;
-    }
-    List<Expression> leftOperands = listComparedOperands(left);
-    List<Expression> rightOperands = listComparedOperands(right);
-    return left.getClass() == right.getClass()
-        && left.getLabel().equals(right.getLabel())
-        && isEquivalent(leftOperands, rightOperands);
-  }
-
-  /** Omits an array element's cast that only removes a length, which the upgrade can have added. */
-  private static List<Expression> listComparedOperands(Expression expression) {
-    if (!(expression instanceof Containers.ListValue) || !expression.type().isArray()) {
-      return expression.operands();
-    }
-    return expression.operands().stream()
-        .map(
-            element ->
-                element instanceof Operations.Relabeling cast
-                        && cast.type() == cast.operand().type()
-                    ? cast.operand()
-                    : element)
-        .toList();
-  }
-
-  boolean isEquivalent(List<Expression> left, List<Expression> right) {
-    return left.size() == right.size()
-        && IntStream.range(0, left.size()).allMatch(i -> isEquivalent(left.get(i), right.get(i)));
-  }
-
-  boolean isSameOrder(List<Sort.Key> left, List<Sort.Key> right) {
-    return left.size() == right.size()
-        && IntStream.range(0, left.size())
-            .allMatch(
-                i ->
-                    left.get(i).isDescending() == right.get(i).isDescending()
-                        && left.get(i).isNullsFirst() == right.get(i).isNullsFirst()
-                        && isEquivalent(left.get(i).expression(), right.get(i).expression()));
-  }
-
-  void putSubquerySource(Subplan subplan, Statement.Query syntax, Scope scope) {
-    subquerySources.put(subplan, new SubquerySource(syntax, scope));
-  }
-
-  /** Returns whether two subqueries are written alike, in clauses that resolve names alike. */
-  @SuppressWarnings("ReferenceEquality")
-  private boolean isRepetition(Subplan left, Subplan right) {
-    SubquerySource first = subquerySources.get(left);
-    SubquerySource second = subquerySources.get(right);
-    // A volatile subquery that is not correlated is a constant, but each has another value.
-    return first != null
-        && second != null
-        && first.scope == second.scope
-        && left.kind() == right.kind()
-        && left.query().isVolatile() == left.isVolatile()
-        && SyntaxComparison.isEqual(
-            first.syntax,
-            second.syntax,
-            this::pinLiteral,
-            (firstColumn, secondColumn) ->
-                resolvedColumns.get(firstColumn) instanceof Leaves.Column firstField
-                    && resolvedColumns.get(secondColumn) instanceof Leaves.Column secondField
-                    && getRelativeSlot(left, firstField) == getRelativeSlot(right, secondField));
-  }
-
-  /**
-   * Returns the slot of an outer column, or else its negative distance from the last slot of {@code
-   * subplan}. Subqueries of one structure allocate their slots alike.
-   */
-  private static int getRelativeSlot(Subplan subplan, Leaves.Column column) {
-    return subplan.query().outerSlots().get(column.slot())
-        ? column.slot()
-        : column.slot() - subplan.cache().slot();
-  }
-
-  void putResolvedColumn(ExpressionSyntax.ColumnReference reference, Expression field) {
-    resolvedColumns.put(reference, field);
-  }
-
-  /** Returns the value of a constant or a literal, which it pins; otherwise null. */
-  @Nullable Object findConstantValue(Expression expression) {
-    if (expression instanceof Leaves.BoundLiteral literal
-        && !Coercions.dependsOnTimeZone(literal.type())) {
-      pinLiteral(literal.literalIndex());
-      return literal.type().parseText(literal.text(), SqlTimeZone.UTC);
-    }
-    return expression instanceof Leaves.Constant constant ? constant.value() : null;
-  }
-
-  private static boolean isConstant(Expression expression) {
-    return expression instanceof Leaves.Constant || expression instanceof Leaves.BoundLiteral;
-  }
-
-  private String getCanonicalText(Expression constant) {
-    if (!(constant instanceof Leaves.BoundLiteral literal)) {
-      return constant.getLabel();
-    }
-    pinLiteral(literal.literalIndex());
-    return Coercions.dependsOnTimeZone(literal.type())
-        ? "in the session's time zone: " + literal.text()
-        : new Leaves.Constant(
-                literal.type().parseText(literal.text(), SqlTimeZone.UTC), literal.type())
-            .getLabel();
+  ExpressionEquivalence getEquivalence() {
+    return equivalence;
   }
 
   Set<Long> listRelationIds() {

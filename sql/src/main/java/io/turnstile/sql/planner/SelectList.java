@@ -136,7 +136,10 @@ record SelectList(List<Expression> expressions, List<String> names) {
     if (syntax instanceof ColumnReference column && column.tableName() == null) {
       for (int i = names.size() - 1; i >= 0; i--) {
         if (names.get(i).equals(column.columnName())) {
-          if (result >= 0 && !state.isEquivalent(expressions.get(i), expressions.get(result))) {
+          if (result >= 0
+              && !state
+                  .getEquivalence()
+                  .isEquivalent(expressions.get(i), expressions.get(result))) {
             throw new SqlException(
                 SqlState.AMBIGUOUS_COLUMN,
                 clauseName + " \"" + column.columnName() + "\" is ambiguous");

@@ -2,15 +2,10 @@ package io.turnstile.sql.planner;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
-import io.turnstile.sql.access.Privilege;
 import io.turnstile.sql.executor.Aggregation;
 import io.turnstile.sql.executor.Distinct;
 import io.turnstile.sql.executor.FunctionScan;
-import io.turnstile.sql.executor.GuardedScan;
-import io.turnstile.sql.executor.Guards;
-import io.turnstile.sql.executor.HashLookup;
 import io.turnstile.sql.executor.LockRows;
-import io.turnstile.sql.executor.PhantomCheck;
 import io.turnstile.sql.executor.PlanNode;
 import io.turnstile.sql.executor.SharedScan;
 import io.turnstile.sql.executor.Sort;
@@ -19,14 +14,11 @@ import io.turnstile.sql.executor.StreamingOperators.FinalEvaluation;
 import io.turnstile.sql.executor.StreamingOperators.Limit;
 import io.turnstile.sql.executor.StreamingOperators.NestedLoop;
 import io.turnstile.sql.executor.StreamingOperators.Projection;
-import io.turnstile.sql.executor.StreamingOperators.PushedCondition;
 import io.turnstile.sql.executor.SubqueryExpressions;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Leaves.Column;
 import io.turnstile.sql.expression.Leaves.Constant;
-import io.turnstile.sql.expression.Predicates;
 import io.turnstile.sql.parser.ExpressionSyntax;
-import io.turnstile.sql.parser.Statement.Locking;
 import io.turnstile.sql.parser.Statement.Query;
 import io.turnstile.sql.parser.Statement.Select;
 import io.turnstile.sql.parser.Statement.SortItem;
@@ -41,10 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -137,7 +126,15 @@ final class SelectPlanner {
     select.groupBy().forEach(key -> groupKeys.add(bindGroupKey(key)));
     bindDistinct();
     lockedKeySlots =
-        query.locking() == null ? new int[0] : bindLocking(query.locking(), subqueryAliases);
+        query.locking() == null
+            ? new int[0]
+            : LockingClauses.bindLocking(
+                state,
+                scope,
+                tree,
+                query.locking(),
+                !isGrouped() && !select.isDistinct() && setFunctions.isEmpty() && windows.isEmpty(),
+                subqueryAliases);
   }
 
   /**
@@ -151,7 +148,7 @@ final class SelectPlanner {
         || state.getViewAnalyzer().isPresent()
         || Stream.concat(
                 Stream.concat(
-                    having.stream(), aggregates.stream().flatMap(SelectPlanner::streamInputs)),
+                    having.stream(), aggregates.stream().flatMap(GroupingPlanner::streamInputs)),
                 listFinalExpressions().stream()
                     .flatMap(expression -> expression.operands().stream()))
             .noneMatch(expression -> containsAnyKey(expression, volatileKeys))) {
@@ -191,7 +188,8 @@ final class SelectPlanner {
   private List<PlanningState.VolatileKey> allocateKeyColumns(List<Expression> volatileKeys) {
     List<PlanningState.VolatileKey> keys = new ArrayList<>();
     for (Expression key : volatileKeys) {
-      if (keys.stream().noneMatch(other -> state.isEquivalent(other.expression(), key))) {
+      if (keys.stream()
+          .noneMatch(other -> state.getEquivalence().isEquivalent(other.expression(), key))) {
         keys.add(new PlanningState.VolatileKey(key, state.allocateColumn(key, key.format())));
       }
     }
@@ -210,14 +208,8 @@ final class SelectPlanner {
     return planner;
   }
 
-  private static Stream<Expression> streamInputs(Aggregation.Aggregate aggregate) {
-    return Stream.concat(
-        Stream.concat(aggregate.arguments().stream(), Stream.of(aggregate.filter())),
-        aggregate.orderBy().stream().map(Sort.Key::expression));
-  }
-
   private boolean containsAnyKey(Expression expression, List<Expression> keys) {
-    return containsEquivalent(keys, expression)
+    return state.getEquivalence().containsEquivalent(keys, expression)
         || expression.operands().stream().anyMatch(operand -> containsAnyKey(operand, keys));
   }
 
@@ -266,17 +258,20 @@ final class SelectPlanner {
       List<Expression> leadingKeys =
           sortKeys.stream()
               .map(Sort.Key::expression)
-              .takeWhile(key -> containsEquivalent(distinctKeys, key))
+              .takeWhile(key -> state.getEquivalence().containsEquivalent(distinctKeys, key))
               .toList();
       if (leadingKeys.size() < sortKeys.size()
-          && !distinctKeys.stream().allMatch(key -> containsEquivalent(leadingKeys, key))) {
+          && !distinctKeys.stream()
+              .allMatch(key -> state.getEquivalence().containsEquivalent(leadingKeys, key))) {
         throw new SqlException(
             SqlState.INVALID_COLUMN_REFERENCE,
             "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
       }
     } else if (select.isDistinct()) {
       IntStream.range(0, outputs.names().size()).forEach(i -> distinctKeys.add(resolveOutput(i)));
-      if (!sortKeys.stream().allMatch(key -> containsEquivalent(distinctKeys, key.expression()))) {
+      if (!sortKeys.stream()
+          .allMatch(
+              key -> state.getEquivalence().containsEquivalent(distinctKeys, key.expression()))) {
         throw new SqlException(
             SqlState.INVALID_COLUMN_REFERENCE,
             "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
@@ -284,50 +279,8 @@ final class SelectPlanner {
     }
   }
 
-  private boolean containsEquivalent(List<Expression> expressions, Expression expression) {
-    return expressions.stream().anyMatch(other -> state.isEquivalent(other, expression));
-  }
-
   private boolean isGrouped() {
     return !groupKeys.isEmpty() || !aggregates.isEmpty() || select.having() != null;
-  }
-
-  private int[] bindLocking(Locking locking, List<String> subqueryAliases) {
-    // A second execution could lock other rows.
-    state.recordVolatileCall();
-    List<String> names = locking.tableNames();
-    Predicate<String> isLocked = name -> names.isEmpty() || names.contains(name);
-    if (isGrouped()
-        || select.isDistinct()
-        || !setFunctions.isEmpty()
-        || !windows.isEmpty()
-        || subqueryAliases.stream().anyMatch(isLocked)) {
-      throw SqlException.createUnsupported(
-          "FOR UPDATE with grouping, DISTINCT, a window or set-returning function, a view or a subquery in FROM");
-    }
-    List<TableSource> tables =
-        tree.getTables(true).stream().filter(table -> isLocked.test(table.getAlias())).toList();
-    for (String name : names) {
-      if (tables.stream().noneMatch(table -> table.getAlias().equals(name))) {
-        throw scope.namespace().hasTable(name)
-            ? SqlException.createUnsupported("FOR UPDATE of a function or WITH query")
-            : new SqlException(
-                SqlState.UNDEFINED_TABLE,
-                "relation \"" + name + "\" in FOR UPDATE clause not found in FROM clause");
-      }
-    }
-    if (!tree.getTables(false).containsAll(tables)) {
-      throw SqlException.createUnsupported("FOR UPDATE on the nullable side of an outer join");
-    }
-    if (locking.waitPolicy() == WaitPolicy.SKIP_LOCKED) {
-      if (tables.size() > 1) {
-        throw SqlException.createUnsupported("SKIP LOCKED on more than one table");
-      }
-      tables.forEach(TableSource::disableTracking);
-    }
-    tables.forEach(
-        table -> state.getRequirements().addUse(table.getTable(), Privilege.UPDATE, List.of()));
-    return tables.stream().mapToInt(TableSource::useKeySlot).toArray();
   }
 
   PlanNode buildOperators() {
@@ -340,11 +293,14 @@ final class SelectPlanner {
     if (isGrouped()) {
       boolean hasVolatileKey =
           !sharedGroupKeys.isEmpty() || groupKeys.stream().anyMatch(Expression::isVolatile);
-      Aggregation aggregation = buildAggregation(hasVolatileKey ? List.of() : listKeyConditions());
+      var grouping = new GroupingPlanner(state, tree, groupKeys, having, aggregates);
+      Aggregation aggregation =
+          buildAggregation(
+              grouping.planInput(hasVolatileKey ? List.of() : grouping.listKeyConditions()));
       PlanNode groups = Filter.of(aggregation, having);
       if (!hasVolatileKey) {
         state.putFilterPlanner(
-            groups, conditions -> planFilteredGroups(groups, aggregation, conditions));
+            groups, conditions -> grouping.planFilteredGroups(groups, aggregation, conditions));
       }
       node = groups;
     } else {
@@ -422,8 +378,8 @@ final class SelectPlanner {
               lockedKeySlots,
               laterSlots.stream().toArray(),
               rowBoundSlot,
-              hasVolatileOrder || containsVolatileCall(tree),
-              planPhantomCheck(),
+              hasVolatileOrder || LockingClauses.containsVolatileCall(tree),
+              LockingClauses.planPhantomCheck(tree),
               new AtomicInteger(),
               SharedScan.tryCreate(node, Immutability::isImmutable));
     }
@@ -431,108 +387,6 @@ final class SelectPlanner {
       node = projectVolatileOutputs(node);
     }
     return rowBoundSlot < 0 ? node : new Limit(node, limit, offset, rowBoundSlot);
-  }
-
-  /** Returns empty unless the query has {@code SKIP LOCKED}. */
-  private Optional<PhantomCheck> planPhantomCheck() {
-    return tree.getTables(false).stream()
-        .filter(table -> !table.isTracked())
-        .findAny()
-        .map(
-            table ->
-                new PhantomCheck(
-                    table.createOutput(),
-                    tree.conjuncts().stream()
-                        .filter(
-                            conjunct ->
-                                !conjunct.isVolatile() && !Immutability.readsTables(conjunct))
-                        .filter(
-                            conjunct ->
-                                conjunct.getSlots().stream().allMatch(table.getSlots()::get))
-                        .toList()));
-  }
-
-  private static boolean containsVolatileCall(JoinTree tree) {
-    return tree.conjuncts().stream().anyMatch(Expression::isVolatile)
-        || tree.relations().stream()
-            .anyMatch(
-                relation ->
-                    relation instanceof Relation.OuterJoined(JoinTree inner)
-                        ? containsVolatileCall(inner)
-                        : JoinRewriter.containsVolatileQuery(relation));
-  }
-
-  /** If the grouping has side effects, the {@code conditions} on its keys also precede them. */
-  private PlanNode planFilteredGroups(
-      PlanNode groups, Aggregation aggregation, List<Expression> conditions) {
-    if (!hasEffects(new JoinTree(tree.relations(), listGroupingInputs()))) {
-      return Filter.of(addGroupLookup(groups, aggregation, conditions), conditions);
-    }
-    List<Expression> keyConditions =
-        conditions.stream()
-            .filter(condition -> !condition.getSlots().isEmpty())
-            .filter(condition -> JoinRewriter.readsOnlyKeys(state, condition, groupKeys))
-            .toList();
-    if (keyConditions.isEmpty()) {
-      return Filter.of(groups, conditions);
-    }
-    PlanNode input = Filter.of(planFilteredJoins(keyConditions, List.of()), listKeyConditions());
-    return Filter.of(
-        Filter.of(
-            new Aggregation(
-                input, aggregation.keys(), aggregation.carriedSlots(), aggregation.aggregates()),
-            having),
-        conditions);
-  }
-
-  /** Returns the expressions that are evaluated up to and including {@code HAVING}. */
-  private List<Expression> listGroupingInputs() {
-    List<Expression> inputs = new ArrayList<>(tree.conjuncts());
-    inputs.addAll(groupKeys);
-    inputs.addAll(having);
-    aggregates.stream().flatMap(SelectPlanner::streamInputs).forEach(inputs::add);
-    return inputs;
-  }
-
-  /**
-   * Looks up the equalities with an outer row among {@code conditions} in a hash table, if {@code
-   * groups} has the same rows in each execution.
-   */
-  private PlanNode addGroupLookup(
-      PlanNode groups, Aggregation aggregation, List<Expression> conditions) {
-    var slots = new BitSet();
-    Arrays.stream(aggregation.carriedSlots()).forEach(slots::set);
-    slots.and(tree.getSlots());
-    aggregates.forEach(aggregate -> slots.set(aggregate.slot()));
-    List<Predicates.Comparison> equalities = JoinPlanner.findHashConditions(conditions, slots);
-    BitSet outerSlots = collectSlots(listGroupingInputs().stream());
-    Arrays.stream(aggregation.carriedSlots()).forEach(outerSlots::set);
-    tree.relations().forEach(relation -> outerSlots.or(relation.getRequiredSlots()));
-    outerSlots.andNot(tree.getSlots());
-    outerSlots.andNot(slots);
-    if (equalities.isEmpty() || !outerSlots.isEmpty()) {
-      return groups;
-    }
-    return new HashLookup(
-        groups,
-        equalities.stream().map(equality -> equality.left().getFirst()).toList(),
-        equalities.stream().map(equality -> equality.right().getFirst()).toList(),
-        Guards.of(conditions, slots),
-        slots.stream().toArray(),
-        state.allocateCache(outerSlots),
-        state.allocateSlots(1));
-  }
-
-  private static boolean hasEffects(JoinTree tree) {
-    return tree.conjuncts().stream()
-            .anyMatch(
-                conjunct -> conjunct.isVolatile() || Projection.containsVolatileSubquery(conjunct))
-        || tree.relations().stream()
-            .anyMatch(
-                relation ->
-                    relation instanceof Relation.OuterJoined(JoinTree inner)
-                        ? hasEffects(inner)
-                        : JoinRewriter.containsVolatileQuery(relation));
   }
 
   /** Sorts the rows if {@code conditions} select an index that does not have the {@code order}. */
@@ -611,41 +465,13 @@ final class SelectPlanner {
     return expressions;
   }
 
-  /**
-   * Returns the non-volatile conjuncts of {@code HAVING} without an aggregate or subquery. As in
-   * PostgreSQL, they exclude a row before the arguments of aggregates are evaluated.
-   */
-  private List<Expression> listKeyConditions() {
-    var aggregateSlots = new BitSet();
-    aggregates.forEach(aggregate -> aggregateSlots.set(aggregate.slot()));
-    return having.stream()
-        .flatMap(SelectPlanner::splitNegatedDisjunction)
-        .filter(conjunct -> !conjunct.isVolatile() && !containsSubquery(conjunct))
-        .filter(conjunct -> !conjunct.getSlots().intersects(aggregateSlots))
-        .map(PushedCondition::of)
-        .toList();
-  }
-
-  /** Turns {@code NOT (a OR b)} into the conjuncts {@code NOT a} and {@code NOT b}. */
-  private static Stream<Expression> splitNegatedDisjunction(Expression condition) {
-    return condition instanceof Predicates.Negation(Predicates.Junction junction)
-            && !junction.isAnd()
-        ? junction.operands().stream()
-            .map(Predicates.Negation::new)
-            .flatMap(SelectPlanner::splitNegatedDisjunction)
-        : Stream.of(condition);
-  }
-
   static boolean containsSubquery(Expression expression) {
     return expression instanceof SubqueryExpressions.Subplan
         || expression.operands().stream().anyMatch(SelectPlanner::containsSubquery);
   }
 
-  private Aggregation buildAggregation(List<Expression> keyConditions) {
-    PlanNode input = Filter.of(planAggregationInput(), keyConditions);
-    if (!hasEffects(tree)) {
-      input = GuardedScan.of(input, keyConditions, tree.getSlots());
-    }
+  private Aggregation buildAggregation(PlanNode rows) {
+    PlanNode input = rows;
     for (PlanningState.VolatileKey key : sharedGroupKeys) {
       input = new Projection(input, List.of(key.expression()), new int[] {key.column().slot()});
     }
@@ -657,31 +483,6 @@ final class SelectPlanner {
     aggregates.forEach(aggregate -> carriedSlots.clear(aggregate.slot()));
     setFunctions.keySet().forEach(carriedSlots::clear);
     return new Aggregation(input, groupKeys, carriedSlots.stream().toArray(), aggregates);
-  }
-
-  /** Plans the joins, and reads a single {@code min} or {@code max} from one end of an index. */
-  private PlanNode planAggregationInput() {
-    Aggregation.Aggregate aggregate =
-        groupKeys.isEmpty() && aggregates.size() == 1 ? aggregates.getFirst() : null;
-    if (aggregate == null
-        || !Set.of("min", "max").contains(aggregate.function().name())
-        || !aggregate.filter().equals(Constant.TRUE)
-        || !(aggregate.arguments().getFirst().stripRelabeling() instanceof Column column)) {
-      return JoinPlanner.planJoins(state, tree, List.of(), false).node();
-    }
-    boolean isMax = aggregate.function().name().equals("max");
-    JoinTree nonNullRows =
-        tree.filter(List.of(new Predicates.Negation(new Predicates.ValueTest(column, null))));
-    JoinPlanner.Result joins =
-        JoinPlanner.planJoins(
-            state, nonNullRows, List.of(new Sort.Key(column, isMax, isMax)), true);
-    return joins.isOrdered()
-        ? new Limit(
-            joins.node(),
-            new Constant(1L, SqlType.INT8),
-            new Constant(null, SqlType.INT8),
-            state.allocateSlots(1))
-        : joins.node();
   }
 
   /**
@@ -698,7 +499,7 @@ final class SelectPlanner {
     for (Expression key : projectedKeys) {
       columns.add(
           sharedSortKeys.stream()
-              .filter(shared -> state.isEquivalent(shared.expression(), key))
+              .filter(shared -> state.getEquivalence().isEquivalent(shared.expression(), key))
               .map(PlanningState.VolatileKey::column)
               .filter(column -> !columns.contains(column))
               .findAny()
@@ -708,7 +509,7 @@ final class SelectPlanner {
         expression -> {
           int index = indexOfInstance(projectedKeys, expression);
           for (int i = 0; index < 0 && i < projectedKeys.size(); i++) {
-            index = state.isEquivalent(expression, projectedKeys.get(i)) ? i : -1;
+            index = state.getEquivalence().isEquivalent(expression, projectedKeys.get(i)) ? i : -1;
           }
           return index < 0 ? expression : columns.get(index);
         };
@@ -735,13 +536,13 @@ final class SelectPlanner {
               key ->
                   indexOfInstance(outputs.expressions(), key) >= 0
                       ? indexOfInstance(List.of(output), key) >= 0
-                      : state.isEquivalent(key, output)
-                          && !containsEquivalent(projectedKeys, key))) {
+                      : state.getEquivalence().isEquivalent(key, output)
+                          && !state.getEquivalence().containsEquivalent(projectedKeys, key))) {
         projectedKeys.add(output);
       }
     }
     for (Expression key : volatileKeys) {
-      if (!containsEquivalent(projectedKeys, key)) {
+      if (!state.getEquivalence().containsEquivalent(projectedKeys, key)) {
         projectedKeys.add(key);
       }
     }
@@ -758,7 +559,7 @@ final class SelectPlanner {
         .orElse(-1);
   }
 
-  private static BitSet collectSlots(Stream<Expression> expressions) {
+  static BitSet collectSlots(Stream<Expression> expressions) {
     var slots = new BitSet();
     expressions.forEach(expression -> expression.collectSlots(slots));
     return slots;

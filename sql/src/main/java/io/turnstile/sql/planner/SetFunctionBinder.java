@@ -59,7 +59,9 @@ final class SetFunctionBinder {
                 entry ->
                     entry.getValue().getClass() == function.getClass()
                         && function.arguments().stream().noneMatch(Expression::isVolatile)
-                        && state.isEquivalent(entry.getValue().arguments(), function.arguments()))
+                        && state
+                            .getEquivalence()
+                            .isEquivalent(entry.getValue().arguments(), function.arguments()))
             .map(Map.Entry::getKey)
             .findAny()
             .orElseGet(() -> state.allocateSlots(1));

@@ -99,7 +99,7 @@ public record StatementPlan(
     state.setMemoryAccount(memoryAccount, tokens.size() * Lexer.RETAINED_BYTES_PER_TOKEN);
     NameResolver names = authorizer.createResolver(state.getCatalog(), path);
     state.setNames(names);
-    state.setLiteralZone(values.literalZone());
+    state.getLiterals().setLiteralZone(values.literalZone());
     var estimates =
         new PlanEstimates(
             statistics,
@@ -112,7 +112,7 @@ public record StatementPlan(
         new Coercions(state)
             .resolveUnknown(new QueryPlanner(state).planStatement(planned, Scope.EMPTY, true));
     List<CommonTableScan> modifications = List.copyOf(state.getModifications());
-    BitSet variableIndexes = state.getVariableLiteralIndexes();
+    BitSet variableIndexes = state.getLiterals().getVariableLiteralIndexes();
     ExplainOptions options =
         statement instanceof Statement.Explain explain ? explain.options() : null;
     if (options != null) {
@@ -123,7 +123,7 @@ public record StatementPlan(
       query = query.withRoot(ConstantEvaluation.of(query.root(), state.getFoldedConstants()));
     }
     List<PlannedLiteral> literals = new ArrayList<>();
-    for (Leaves.BoundLiteral literal : state.getLiterals()) {
+    for (Leaves.BoundLiteral literal : state.getLiterals().listLiterals()) {
       literals.add(PlannedLiteral.of(literal));
       state.countValue(literals.getLast().value);
     }
@@ -137,7 +137,7 @@ public record StatementPlan(
             .filter(token -> token.literalIndex() >= 0)
             .filter(token -> !variableIndexes.get(token.literalIndex()))
             .toList(),
-        state.findPinnedZone(),
+        state.getLiterals().findPinnedZone(),
         state.getCatalog().getDependencies(),
         names.getPathCondition(),
         state.getRequirements().build(names.getUsedSchemaNames()),

@@ -101,7 +101,7 @@ final class WindowPlanner {
         && call.start().kind() == earlierCall.start().kind()
         && call.end().kind() == earlierCall.end().kind()
         && inputs.stream().noneMatch(Expression::isVolatile)
-        && state.isEquivalent(inputs, listInputs(earlierCall));
+        && state.getEquivalence().isEquivalent(inputs, listInputs(earlierCall));
   }
 
   private WindowScan.Bound bindBound(Statement.FrameBound bound, ExpressionBinder binder) {
@@ -137,7 +137,7 @@ final class WindowPlanner {
                         item.isNullsFirst())));
     for (Group group : groups) {
       if (group.partitionKeyCount == window.partitionBy().size()
-          && state.isSameOrder(group.keys, keys)) {
+          && state.getEquivalence().isSameOrder(group.keys, keys)) {
         return group;
       }
     }

@@ -1,7 +1,5 @@
 package io.turnstile.sql.session;
 
-import io.turnstile.log.KeyLayout;
-import io.turnstile.sql.DeferredConstraints.ConstraintName;
 import io.turnstile.sql.FixedResult;
 import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.RowInserter;
@@ -13,16 +11,10 @@ import io.turnstile.sql.StatementDescription;
 import io.turnstile.sql.StatementResult;
 import io.turnstile.sql.StatementRetryLoop;
 import io.turnstile.sql.access.FileRole;
-import io.turnstile.sql.access.Identity;
 import io.turnstile.sql.access.Privilege;
 import io.turnstile.sql.access.Requirement;
 import io.turnstile.sql.access.Securable;
-import io.turnstile.sql.catalog.Catalog;
-import io.turnstile.sql.catalog.IndexDefinition;
-import io.turnstile.sql.catalog.InspectingReader;
-import io.turnstile.sql.catalog.NameResolver;
 import io.turnstile.sql.catalog.SchemaObject;
-import io.turnstile.sql.catalog.Schemas;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.copy.CopyFormatter;
 import io.turnstile.sql.copy.CopyLoader;
@@ -30,7 +22,6 @@ import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.QualifiedName;
-import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.systemcatalog.SystemRelation;
 import io.turnstile.sql.systemcatalog.SystemRelations;
@@ -43,7 +34,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +47,7 @@ final class CommandExecutor {
   private final NamedStatements namedStatements;
   private final SessionConnection client;
   private final StatementStepRunner steps;
+  private final SessionCatalog sessionCatalog;
 
   CommandExecutor(
       SqlEngine engine,
@@ -72,6 +63,7 @@ final class CommandExecutor {
     this.client = client;
     settings = context.getSettings();
     steps = new StatementStepRunner(context, block, client);
+    sessionCatalog = new SessionCatalog(engine, context, block);
     context.setLaterStepRunner(steps::runLaterStep);
   }
 
@@ -135,7 +127,10 @@ final class CommandExecutor {
               name.isPresent() ? "CLOSE CURSOR" : "CLOSE CURSOR ALL", () -> closeCursors(name));
       case Command.Prepare prepare -> runCommand("PREPARE", () -> prepareStatement(prepare));
       case Command.Execute execute -> executeNamedStatement(execute, isLastStatement, rowLimit);
-      case Command.SetConstraints set -> runCommand("SET CONSTRAINTS", () -> setConstraints(set));
+      case Command.SetConstraints set ->
+          runCommand(
+              "SET CONSTRAINTS",
+              () -> new ConstraintModeExecutor(context, block, sessionCatalog).setConstraints(set));
       case Command.LockTables(List<QualifiedName> names) ->
           runCommand(
               "LOCK TABLE",
@@ -318,7 +313,8 @@ final class CommandExecutor {
 
   private void lockTables(List<QualifiedName> names) {
     for (QualifiedName name : names) {
-      if (resolveNames(resolver -> resolver.getRelation(name)) instanceof SchemaObject object) {
+      if (sessionCatalog.resolveNames(resolver -> resolver.getRelation(name))
+          instanceof SchemaObject object) {
         engine
             .createAuthorizer(block.getReadTransaction(), context)
             .require(Requirement.of(Securable.of(object), Privilege.SELECT));
@@ -326,58 +322,12 @@ final class CommandExecutor {
     }
   }
 
-  /** As in PostgreSQL, a stored role skips the tables of others. */
-  private boolean canMaintain(TableDefinition table, String commandName) {
-    Identity identity = context.getIdentity();
-    if (identity.findFileRole() != null
-        || engine
-            .getAccessControl()
-            .createChecker(new InspectingReader(block.getReadTransaction()), identity)
-            .isOwner(Securable.of(table))) {
-      return true;
-    }
-    context.sendWarning(
-        SqlState.WARNING,
-        "skipping \"%s\": only its owner can run %s".formatted(table.name(), commandName));
-    return false;
-  }
-
   private void maintainTables(Command.Maintain command) {
     if (command.isFull()) {
       prepareWrite(FileRole.ADMIN);
       var _ = block.getWriteTransaction();
     }
-    List<TableDefinition> namedTables =
-        command.tableNames().isEmpty()
-            ? readCatalog(Catalog::listTables)
-            : resolveNames(
-                resolver -> command.tableNames().stream().map(resolver::getTable).toList());
-    List<TableDefinition> tables =
-        namedTables.stream().filter(table -> canMaintain(table, command.tag())).toList();
-    FileRole role = context.getIdentity().findFileRole();
-    // VACUUM FULL also removes the keys of deleted rows from the statistics.
-    if (command.isFull() || command.shouldAnalyze()) {
-      if (role == null || role.includes(FileRole.READ_WRITE)) {
-        tables.forEach(table -> engine.getStatistics().analyzeTable(table, context));
-      } else {
-        context.sendNotice(
-            "skipping ANALYZE, which requires role " + FileRole.READ_WRITE.getDisplayName());
-      }
-    }
-    if (command.isFull() && (role != null || !tables.isEmpty())) {
-      requestCompaction(tables);
-    }
-  }
-
-  /** Asks all nodes to compact {@code tables}, their indexes and the statistics. */
-  private void requestCompaction(List<TableDefinition> tables) {
-    Transaction transaction = block.getWriteTransaction();
-    transaction.deleteRange(KeyLayout.createCompactionRequest(Catalog.STATISTICS_RELATION_ID));
-    for (TableDefinition table : tables) {
-      for (IndexDefinition index : table.indexes()) {
-        transaction.deleteRange(KeyLayout.createCompactionRequest(index.relationId()));
-      }
-    }
+    new MaintenanceExecutor(engine, context, block, sessionCatalog).maintainTables(command);
   }
 
   /** Returns the query of a {@code COPY TO} of the table {@code name}. */
@@ -387,7 +337,7 @@ final class CommandExecutor {
       return copy.query();
     }
     if (systemRelation != null
-        || !(resolveNames(resolver -> resolver.getRelation(name))
+        || !(sessionCatalog.resolveNames(resolver -> resolver.getRelation(name))
             instanceof TableDefinition table)) {
       throw new SqlException(
               SqlState.WRONG_OBJECT_TYPE, "cannot copy from \"" + name + "\", which is not a table")
@@ -510,7 +460,7 @@ final class CommandExecutor {
 
   private void prepareStatement(Command.Prepare prepare) {
     List<SqlType> declaredTypes =
-        resolveNames(
+        sessionCatalog.resolveNames(
             resolver ->
                 prepare.parameterTypes().stream()
                     .map(resolver::resolveType)
@@ -611,57 +561,6 @@ final class CommandExecutor {
     client.deallocateStatements(name);
   }
 
-  private void setConstraints(Command.SetConstraints set) {
-    List<ConstraintName> foreignKeys = new ArrayList<>();
-    for (QualifiedName writtenName : set.names()) {
-      String name = writtenName.name();
-      List<TableDefinition> tables =
-          readCatalog(catalog -> listTablesWithConstraint(catalog, writtenName));
-      if (tables.isEmpty()) {
-        throw new SqlException(
-            SqlState.UNDEFINED_OBJECT, "constraint \"" + name + "\" does not exist");
-      }
-      if (set.isDeferred()
-          && tables.stream()
-              .flatMap(table -> table.findForeignKey(name).stream())
-              .allMatch(key -> key.deferral() == SchemaStatement.Deferral.NOT_DEFERRABLE)) {
-        throw new SqlException(
-            SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name + "\" is not deferrable");
-      }
-      tables.stream()
-          .filter(table -> table.findForeignKey(name).isPresent())
-          .forEach(table -> foreignKeys.add(new ConstraintName(table.fullName(), name)));
-    }
-    if (set.names().isEmpty()) {
-      context.getDeferredConstraints().setModeOfAll(set.isDeferred());
-    } else {
-      context.getDeferredConstraints().setMode(foreignKeys, set.isDeferred());
-    }
-    block.checkDueConstraints();
-  }
-
-  /** Returns those of the first schema that has any. */
-  private List<TableDefinition> listTablesWithConstraint(Catalog catalog, QualifiedName name) {
-    Catalog inspected = catalog.toInspection();
-    String writtenSchemaName = name.schemaName();
-    return (writtenSchemaName == null
-            ? context.getSearchPath().schemaNames()
-            : List.of(Schemas.getSchema(inspected.getReader(), writtenSchemaName).name()))
-        .stream()
-            .map(
-                schemaName ->
-                    inspected.listMemberNames(schemaName).stream()
-                        .filter(
-                            member ->
-                                inspected.findEntry(member) instanceof TableDefinition table
-                                    && table.hasConstraint(name.name()))
-                        .map(catalog::getTable)
-                        .toList())
-            .filter(tables -> !tables.isEmpty())
-            .findFirst()
-            .orElse(List.of());
-  }
-
   private void discardAll() {
     client.preventRetry();
     settings.resetAll(true);
@@ -669,20 +568,5 @@ final class CommandExecutor {
     context.getAdvisoryLocks().unlockAll();
     block.getCursors().closeAll();
     deallocateStatements(Optional.empty());
-  }
-
-  private <T> T readCatalog(Function<Catalog, T> reader) {
-    Transaction transaction = block.getReadTransaction();
-    return StatementRetryLoop.runStep(
-        transaction, context, () -> reader.apply(new Catalog(transaction)));
-  }
-
-  private <T> T resolveNames(Function<NameResolver, T> reader) {
-    return readCatalog(
-        catalog ->
-            reader.apply(
-                engine
-                    .createAuthorizer(block.getReadTransaction(), context)
-                    .createResolver(catalog, context.getSearchPath())));
   }
 }

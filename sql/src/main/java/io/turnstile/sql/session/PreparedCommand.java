@@ -40,10 +40,6 @@ public final class PreparedCommand {
     return requireNonNull(description, "a statement of a simple query has no description");
   }
 
-  public boolean isEmpty() {
-    return command instanceof Command.Empty;
-  }
-
   /** Returns whether the statement blocks no writer if it is alone in an implicit transaction. */
   public boolean canRunOnline() {
     return command instanceof Command.Engine engine && engine.statement().canRunOnline();

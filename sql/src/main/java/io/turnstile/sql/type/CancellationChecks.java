@@ -22,11 +22,6 @@ public final class CancellationChecks {
     ScopedValue.where(CHECK, check).run(task);
   }
 
-  /** Runs {@code cleanup}, which must finish although its statement has been canceled. */
-  public static <T> T callWithoutCheck(ScopedValue.CallableOp<T, RuntimeException> cleanup) {
-    return ScopedValue.where(CHECK, () -> {}).call(cleanup);
-  }
-
   /** Fails with {@code 57014} if the statement was canceled or has timed out. */
   public static void checkCancellation() {
     if (CHECK.isBound()) {
