@@ -77,6 +77,46 @@ class RevocationTest {
     }
   }
 
+  /** Each case leaves the node with a passed check of the name {@code archive}. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT 1 | SELECT 1",
+        "CREATE SCHEMA archive AUTHORIZATION staff | DROP SCHEMA archive",
+        "CREATE SCHEMA archive AUTHORIZATION staff | ALTER SCHEMA archive RENAME TO earlier"
+      })
+  void newSchemaInheritsNoUsageFromItsName(String firstStatement, String removal) {
+    otherNode.query(firstStatement);
+    try (var session = new TestSession(database, "ada")) {
+      assertThat(session.execute("TABLE archive.receipt").sqlState()).isEqualTo("42P01");
+      List.of(
+              removal,
+              "CREATE SCHEMA archive",
+              "CREATE SEQUENCE archive.receipt",
+              "GRANT ALL ON archive.receipt TO staff")
+          .forEach(otherNode::query);
+      assertThat(session.execute("SELECT nextval('archive.receipt'::text)").sqlState())
+          .isEqualTo("42501");
+      assertThat(session.execute("SET search_path = archive, sales").sqlState()).isEmpty();
+      assertThat(session.execute("SELECT current_schema()").formatRows()).isEqualTo("sales");
+    }
+  }
+
+  @Test
+  void planInheritsNoUsageWhenItsTableReturnsToANewSchema() {
+    try (var session = new TestSession(database, "ada")) {
+      assertThat(session.execute("TABLE sales.customer").sqlState()).isEmpty();
+      List.of(
+              "ALTER TABLE sales.customer SET SCHEMA public",
+              "DROP SCHEMA sales",
+              "CREATE SCHEMA sales",
+              "ALTER TABLE customer SET SCHEMA sales")
+          .forEach(otherNode::query);
+      assertThat(session.execute("TABLE sales.customer").sqlState()).isEqualTo("42501");
+    }
+  }
+
   @Test
   void ownSchemaChangeDoesNotHideARevocationFromAnOpenTransaction() {
     try (var session = new TestSession(database, "ada")) {

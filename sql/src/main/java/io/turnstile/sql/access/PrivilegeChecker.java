@@ -4,6 +4,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.access.RoleDefinition.Attribute;
 import io.turnstile.sql.catalog.Schemas;
+import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.transaction.KeyReader;
 import java.util.HashMap;
 import java.util.Map;
@@ -110,9 +111,10 @@ public final class PrivilegeChecker implements Authorizer {
     return switch (requirement) {
       case Requirement.SchemaUsage usage ->
           user.isSuperuser()
+              || QualifiedName.isSystemSchema(usage.schemaName())
               || Schemas.findSchema(reader, usage.schemaName())
                   .map(schema -> isMet(Requirement.of(Securable.of(schema), Privilege.USAGE)))
-                  .orElse(true);
+                  .orElse(false);
       case Requirement.ObjectUse use -> {
         Securable view = use.view();
         Principal principal = view == null ? user : getPrincipal(Acl.read(reader, view).owner());

@@ -7,7 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A privilege that a statement needs. */
 public sealed interface Requirement {
-  /** {@code USAGE} on a schema whose objects the statement names. */
+  /**
+   * {@code USAGE} on a schema whose objects the statement names. {@link AccessControl} remembers a
+   * passed check by {@code schemaName}. So an absent schema does not meet it, and dropping or
+   * renaming a schema counts as a revocation.
+   */
   record SchemaUsage(String schemaName) implements Requirement {}
 
   /**

@@ -156,7 +156,7 @@ public final class NameResolver {
   private Optional<CatalogEntry> findEntry(
       QualifiedName name, Predicate<CatalogEntry> isCandidate) {
     if (name.schemaName() != null) {
-      if (!tryUseSchema(name.schemaName())) {
+      if (!tryUseSchema(name.schemaName()) && schemaExists(name.schemaName())) {
         throw new SqlException(
             SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for schema " + name.schemaName());
       }

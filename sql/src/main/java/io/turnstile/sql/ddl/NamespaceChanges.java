@@ -87,9 +87,7 @@ final class NamespaceChanges {
 
   private void renameSchema(Schema schema, String newName) {
     checkNameIsFree(newName, false);
-    // Plans name the schemas that they need privileges on.
-    AccessControl.recordRevocation(transaction);
-    Schemas.deleteSchema(transaction, schema.name());
+    removeSchemaName(schema.name());
     Schemas.putSchema(transaction, new Schema(newName, schema.id(), schema.comment()));
     for (ObjectType type : MEMBER_TYPES) {
       for (CatalogEntry entry : listMembers(List.of(schema.name()), type)) {
@@ -124,8 +122,14 @@ final class NamespaceChanges {
     }
     for (String name : names) {
       new OwnerChanges(editor).deleteSchema(getSchema(name));
-      Schemas.deleteSchema(transaction, name);
+      removeSchemaName(name);
     }
+  }
+
+  /** Another schema can take {@code name}, and must not inherit its passed checks. */
+  private void removeSchemaName(String name) {
+    Schemas.deleteSchema(transaction, name);
+    AccessControl.recordRevocation(transaction);
   }
 
   private List<CatalogEntry> listMembers(List<String> schemaNames, ObjectType type) {

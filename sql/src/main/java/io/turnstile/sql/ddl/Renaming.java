@@ -2,7 +2,6 @@ package io.turnstile.sql.ddl;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
-import io.turnstile.sql.access.AccessControl;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CatalogEntry;
 import io.turnstile.sql.catalog.Comment;
@@ -59,8 +58,6 @@ final class Renaming {
     if (!editor
         .resolveNewName(new QualifiedName(set.schemaName(), entry.name()))
         .equals(entry.fullName())) {
-      // Its schema can be replaced by another of that name before the object returns.
-      AccessControl.recordRevocation(editor.getTransaction());
       moveEntry(entry, set.schemaName());
     }
   }
