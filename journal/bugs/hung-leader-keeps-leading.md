@@ -19,11 +19,14 @@ One or two voters are exempt: they have no majority without that node, so a read
 | Probe at the leader's commit position, which needs no read | A follower behind that position still blocks its pipeline in the read, which would need its own timeout and a bound on abandoned reads. |
 | A hung read is a disk problem | Chosen: elections, transfers, polls, the replacement of voters and the status already handle those. |
 
-Reads that fail instead of hanging needed no change: the directed test with read errors resumed before the fix too.
+**Reads that fail.** A directed test with read errors resumed without a fix, after 17 s, so I took that case for safe. It was not: in 600 seeds with only hung or failing reads on a minority, and caches of 256 bytes or 4 KiB,
+four stalled. Each had a restarted leader with an unreadable log, the only one that reached the gates' floor. Stepping down would not help there, since it would win again.
+The followers already held the unreadable batches, as uncommitted ones. After such a read the leader now probes at its own commit position, which a majority has, and after which all batches are in memory.
+It already did the like for purged batches. With that, 3,000 such seeds pass, and the simulator's persistent faults include `LOG_READ_ERRORS`.
 
 **Wrong guess.** The first directed test killed the followers under load, and passed without the fix: a follower stores its commit position with each batch, so that is usually within the cache.
 The followers must store several batches before the first of them commits.
 
 **Cost.** A counter for each read from disk. Writes resume about 10 s after the read began.
 
-**Tests.** `LeaderReadFaultTest`, whose cases with hung workers fail without the fix; `DiskFaultTest.leaderWithAHungLogReadStopsLeadingUntilTheReadReturns`, and `onlyVoterKeepsLeadingWhileALogReadHangs` for the exemption.
+**Tests.** `LeaderReadFaultTest`, whose cases with hung workers or a restarted leader fail without their fixes; `DiskFaultTest.leaderWithAHungLogReadStopsLeadingUntilTheReadReturns`, and `onlyVoterKeepsLeadingWhileALogReadHangs` for the exemption.

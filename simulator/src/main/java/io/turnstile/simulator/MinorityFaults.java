@@ -32,6 +32,7 @@ final class MinorityFaults {
     LOW_DISK_SPACE,
     WRITE_ERRORS,
     LOG_WRITE_ERRORS,
+    LOG_READ_ERRORS,
     SLOW_DISK,
     HUNG_WORKERS,
     HUNG_THREAD,
@@ -63,6 +64,7 @@ final class MinorityFaults {
   }
 
   private static final Logger logger = LoggerFactory.getLogger(MinorityFaults.class);
+  private static final Path LOG_DIRECTORY = SimulatedNode.DATA_DIRECTORY.resolve("log");
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
   private static final int PROGRESS_CHECK_COUNT = 2;
   private static final Duration LOCK_CHECK_INTERVAL = Duration.ofSeconds(5);
@@ -200,8 +202,9 @@ final class MinorityFaults {
       case PAUSE -> process.setPaused(true);
       case FULL_DISK -> disk.setFull(true);
       case LOW_DISK_SPACE -> disk.setCapacityBytes(24 << 20);
-      case WRITE_ERRORS -> failWrites(disk, SimulatedNode.DATA_DIRECTORY);
-      case LOG_WRITE_ERRORS -> failWrites(disk, SimulatedNode.DATA_DIRECTORY.resolve("log"));
+      case WRITE_ERRORS -> failOperations(disk, Operation.WRITE, SimulatedNode.DATA_DIRECTORY);
+      case LOG_WRITE_ERRORS -> failOperations(disk, Operation.WRITE, LOG_DIRECTORY);
+      case LOG_READ_ERRORS -> failOperations(disk, Operation.READ, LOG_DIRECTORY);
       case SLOW_DISK -> process.setWorkerDelay(() -> simulation.drawDuration(1000, 5000));
 
       case HUNG_WORKERS -> process.setWorkerDelay(() -> Duration.ofDays(1));
@@ -222,9 +225,8 @@ final class MinorityFaults {
     }
   }
 
-  private static void failWrites(SimulatedDisk disk, Path directory) {
-    disk.injectErrors(
-        (operation, path) -> operation == Operation.WRITE && path.startsWith(directory));
+  private static void failOperations(SimulatedDisk disk, Operation failing, Path directory) {
+    disk.injectErrors((operation, path) -> operation == failing && path.startsWith(directory));
   }
 
   private void disruptNodes(Disruption disruption, List<SimulatedNode> candidates) {

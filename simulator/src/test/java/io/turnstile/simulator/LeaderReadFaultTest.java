@@ -39,8 +39,14 @@ final class LeaderReadFaultTest {
               TransactionLimits.DEFAULT));
 
   @ParameterizedTest
-  @CsvSource({"HUNG_WORKERS, 3", "HUNG_WORKERS, 5", "READ_ERRORS, 3"})
-  void followersThatRestartBeforeTheyLearnOfACommitResumeWrites(Fault fault, int voterCount) {
+  @CsvSource({
+    "HUNG_WORKERS, 3, false",
+    "HUNG_WORKERS, 5, false",
+    "READ_ERRORS, 3, false",
+    "READ_ERRORS, 5, true"
+  })
+  void followersThatRestartBeforeTheyLearnOfACommitResumeWrites(
+      Fault fault, int voterCount, boolean isLeaderRestarted) {
     SimulatedNode leader = startVoters(voterCount);
     List<SimulatedNode> followers =
         cluster.getNodes().stream().filter(node -> !node.equals(leader)).toList();
@@ -57,6 +63,11 @@ final class LeaderReadFaultTest {
     // The followers lack this batch, so they answer the leader with their own commit positions.
     proposeBarrier(leader);
     assertThat(log.readCachedWithSuffix(knownCommit, 1)).isEmpty();
+    if (isLeaderRestarted) {
+      // Its shards then need the unreadable batches, so it cannot discard them.
+      leader.killProcess();
+      leader.startProcess();
+    }
     switch (fault) {
       case HUNG_WORKERS -> leader.getProcess().setWorkerDelay(() -> Duration.ofDays(1));
       case READ_ERRORS ->

@@ -4,7 +4,9 @@ import io.turnstile.consensus.core.ConsensusProtocol.AppendRequest;
 import io.turnstile.consensus.core.ConsensusProtocol.AppendResponse;
 import io.turnstile.consensus.core.ConsensusProtocol.Fragment;
 import io.turnstile.log.Batch;
+import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLog.ReadResult;
+import io.turnstile.log.ConsensusLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Voter;
@@ -207,10 +209,14 @@ final class FollowerReplicator {
       // The batches are purged or damaged here, or the follower has another history. Its own tail
       // fetches them elsewhere, or makes it copy the data again.
       restartLater();
-      if (result instanceof ReadResult.Purged) {
-        // After a restart, the follower can hold the purged batches as uncommitted ones.
-        node.getLog().getBounds().ifPresent(bounds -> pipeline.next = bounds.start());
-      }
+      // After a restart, the follower can hold the unreadable batches as uncommitted ones. The next
+      // probe therefore skips them.
+      ConsensusLog log = node.getLog();
+      pipeline.next =
+          log.getBounds()
+              .filter(_ -> result instanceof ReadResult.Purged)
+              .map(ChangeLog.Bounds::start)
+              .orElseGet(() -> log.getState().committed());
     } else if (batches.getFirst().getBytes().length > maxRequestBytes) {
       sendFragment(current, batches.getFirst());
     } else {
