@@ -7,6 +7,7 @@ import io.turnstile.sql.access.Securable;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
+import io.turnstile.sql.catalog.TableReplication;
 import io.turnstile.sql.executor.TableWriter;
 import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
@@ -45,6 +46,7 @@ final class CopyInserter implements RowInserter {
         authorizer.createResolver(catalog, context.getSearchPath()).getTable(tableName);
     List<Integer> columnIndexes = table.getCopiedColumnIndexes(columnNames);
     authorizer.require(Requirement.ofColumns(Securable.of(table), Privilege.INSERT, columnIndexes));
+    TableReplication.requireWritable(table);
     for (int columnIndex : columnIndexes) {
       ColumnDefinition column = table.columns().get(columnIndex);
       columns.add(new ResultColumn(column.name(), column.getType(), column.typeModifier()));

@@ -3,11 +3,14 @@ package io.turnstile.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.transaction.Transaction;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ReadOnlyTableTest {
   private final TestDatabase database = new TestDatabase();
@@ -45,6 +48,35 @@ final class ReadOnlyTableTest {
     assertThat(database.query("SELECT relid::regclass FROM pg_read_only_tables")).isEqualTo("t");
     database.query("ALTER TABLE t READ WRITE");
     assertThat(database.query("DELETE FROM t RETURNING v")).isEqualTo("1");
+  }
+
+  /** The rows can be a stale or partial copy, so they must not decide a write's outcome. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET v = 2 WHERE id = 2",
+        "DELETE FROM t WHERE id = 2",
+        "WITH deleted AS (DELETE FROM t WHERE id = 2) SELECT 1",
+        "INSERT INTO t SELECT id FROM parent WHERE id = 3",
+        "INSERT INTO t VALUES (1)",
+        "INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING",
+        "INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET v = 2 WHERE t.v = 0"
+      })
+  void refusesAWriteBeforeItReadsAnyRow(String statement) {
+    database.query("ALTER TABLE t READ ONLY");
+    database.query("EXPLAIN " + statement);
+    assertThatThrownBy(() -> database.query(statement)).hasMessage("table \"t\" is read-only");
+  }
+
+  @Test
+  void refusesCopyBeforeItsFirstRow() {
+    database.query("ALTER TABLE t READ ONLY");
+    var name = new QualifiedName(null, "t");
+    try (Transaction transaction = database.begin()) {
+      assertThatThrownBy(
+              () -> database.getEngine().createInserter(transaction, name, List.of(), database))
+          .hasMessage("table \"t\" is read-only");
+    }
   }
 
   @Test

@@ -79,7 +79,10 @@ public record TableReplication(
     return new TableReplication(identity, identityIndexName, publications, newIsReadOnly);
   }
 
-  /** Fails if a statement must not change the rows of {@code table}. */
+  /**
+   * Fails if a statement must not change the rows of {@code table}. It precedes the statement's
+   * reads, because the rows of a read-only table can be a stale or partial copy.
+   */
   public static void requireWritable(TableDefinition table) {
     if (table.replication().isReadOnly) {
       throw new SqlException(

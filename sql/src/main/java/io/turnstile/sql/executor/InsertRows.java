@@ -2,6 +2,7 @@ package io.turnstile.sql.executor;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.catalog.TableReplication;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import java.nio.ByteBuffer;
@@ -37,6 +38,7 @@ public record InsertRows(
 
   @Override
   public RowCursor open(Frame frame) {
+    TableReplication.requireWritable(writer.getTable());
     RowCursor cursor = source.openCursor(frame);
     Set<ByteBuffer> affectedKeys = new HashSet<>();
     return RowCursor.wrap(

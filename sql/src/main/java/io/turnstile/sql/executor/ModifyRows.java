@@ -1,5 +1,6 @@
 package io.turnstile.sql.executor;
 
+import io.turnstile.sql.catalog.TableReplication;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.transaction.Transaction;
@@ -38,6 +39,7 @@ public record ModifyRows(
 
   @Override
   public RowCursor open(Frame frame) {
+    TableReplication.requireWritable(writer.getTable());
     var cursor = new ModifyCursor(frame, source.openCursor(frame));
     try {
       cursor.bufferFirstRows();

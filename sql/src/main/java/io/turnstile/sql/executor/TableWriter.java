@@ -139,7 +139,6 @@ public final class TableWriter {
   /** Precedes the referential actions, whose changes a consumer then receives after their cause. */
   private void logRowChange(
       Frame frame, @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
-    frame.getWrites().requireWritable(table);
     frame.getServices().statistics().recordWrite(table);
     frame
         .getTransaction()

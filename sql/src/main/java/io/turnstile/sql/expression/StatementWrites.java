@@ -5,8 +5,6 @@ import io.turnstile.log.RowChanges;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
-import io.turnstile.sql.catalog.TableDefinition;
-import io.turnstile.sql.catalog.TableReplication;
 import io.turnstile.sql.replication.RowChangeEncoder;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
@@ -39,13 +37,6 @@ public final class StatementWrites {
   /** For schema changes, which only copy the rows that they write. */
   public void omitRowChanges() {
     shouldLogRowChanges = false;
-  }
-
-  /** A schema change can rewrite a read-only table. */
-  public void requireWritable(TableDefinition table) {
-    if (shouldLogRowChanges) {
-      TableReplication.requireWritable(table);
-    }
   }
 
   /** See {@link RowChangeEncoder#encodeRowChange}. */
