@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one attempt's snapshot beneath its writes, and records those reads. Each parameter {@code
- * end} excludes the writes from that mark on, or none if it is null.
+ * end} excludes the writes from that savepoint on, or none if it is null.
  */
 final class AttemptReader {
   /** Locks like {@link Transaction#lockAvailable}, for keys that were read at a given position. */
@@ -68,7 +68,7 @@ final class AttemptReader {
     this.locker = locker;
   }
 
-  byte @Nullable [] get(byte[] key, WriteSet.@Nullable Mark end) {
+  byte @Nullable [] get(byte[] key, WriteSet.@Nullable Savepoint end) {
     return read(getActiveSnapshot(), key, canTrackReads(), end);
   }
 
@@ -86,12 +86,12 @@ final class AttemptReader {
         : get(key, null) != null;
   }
 
-  byte @Nullable [] getUntracked(byte[] key, WriteSet.@Nullable Mark end) {
+  byte @Nullable [] getUntracked(byte[] key, WriteSet.@Nullable Savepoint end) {
     requireStrictSnapshot();
     return read(getActiveSnapshot(), key, false, end);
   }
 
-  KeyValueIterator scan(KeyRange range, boolean isReverse, WriteSet.@Nullable Mark end) {
+  KeyValueIterator scan(KeyRange range, boolean isReverse, WriteSet.@Nullable Savepoint end) {
     lifecycle.checkActive();
     boolean isTracked = canTrackReads();
     long writeCount = writes.countWrites(end);
@@ -119,17 +119,18 @@ final class AttemptReader {
         });
   }
 
-  KeyValueIterator scanUntracked(KeyRange range, boolean isReverse, WriteSet.@Nullable Mark end) {
+  KeyValueIterator scanUntracked(
+      KeyRange range, boolean isReverse, WriteSet.@Nullable Savepoint end) {
     requireStrictSnapshot();
     return scanShared(this::getActiveSnapshot, range, isReverse, end);
   }
 
   /** Takes ownership of {@code end}. */
-  CommandView openView(WriteSet.Mark end) {
-    return new MarkedView(end);
+  CommandView openView(WriteSet.Savepoint end) {
+    return new SavepointView(end);
   }
 
-  PinnedView pinSnapshot(WriteSet.@Nullable Mark end) {
+  PinnedView pinSnapshot(WriteSet.@Nullable Savepoint end) {
     requireStrictSnapshot();
     return new SnapshotView(lifecycle.pinSnapshot(), end);
   }
@@ -157,7 +158,7 @@ final class AttemptReader {
   }
 
   private byte @Nullable [] read(
-      Snapshot snapshot, byte[] key, boolean isTracked, WriteSet.@Nullable Mark end) {
+      Snapshot snapshot, byte[] key, boolean isTracked, WriteSet.@Nullable Savepoint end) {
     Mutation mutation = writes.findMutation(key, end);
     if (mutation != null) {
       return Keys.getResultingValue(mutation);
@@ -166,7 +167,10 @@ final class AttemptReader {
   }
 
   private KeyValueIterator scanShared(
-      Supplier<Snapshot> snapshot, KeyRange range, boolean isReverse, WriteSet.@Nullable Mark end) {
+      Supplier<Snapshot> snapshot,
+      KeyRange range,
+      boolean isReverse,
+      WriteSet.@Nullable Savepoint end) {
     lifecycle.checkActive();
     return writes.overlay(
         new SnapshotIterator(snapshot, range, isReverse, true, null), range, isReverse, end);
@@ -237,10 +241,10 @@ final class AttemptReader {
     }
   }
 
-  private final class MarkedView implements CommandView {
-    private final WriteSet.Mark end;
+  private final class SavepointView implements CommandView {
+    private final WriteSet.Savepoint end;
 
-    MarkedView(WriteSet.Mark end) {
+    SavepointView(WriteSet.Savepoint end) {
       this.end = end;
     }
 
@@ -286,20 +290,20 @@ final class AttemptReader {
 
     @Override
     public boolean shouldRelease() {
-      return writes.shouldReleaseMark(end, memory);
+      return writes.shouldReleaseSavepoint(end, memory);
     }
 
     @Override
     public void close() {
-      writes.releaseMark(end);
+      writes.releaseSavepoint(end);
     }
   }
 
   private final class SnapshotView implements PinnedView {
     private final Snapshot snapshot;
-    private final WriteSet.@Nullable Mark end;
+    private final WriteSet.@Nullable Savepoint end;
 
-    SnapshotView(Snapshot snapshot, WriteSet.@Nullable Mark end) {
+    SnapshotView(Snapshot snapshot, WriteSet.@Nullable Savepoint end) {
       this.snapshot = snapshot;
       this.end = end;
     }

@@ -204,17 +204,17 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public Savepoint createSavepoint() {
-    return writes.createMark(remote.getKeyLockCount());
+    return writes.createSavepoint(remote.getKeyLockCount());
   }
 
   @Override
   public void releaseSavepoint(Savepoint savepoint) {
-    writes.releaseMark((WriteSet.Mark) savepoint);
+    writes.releaseSavepoint((WriteSet.Savepoint) savepoint);
   }
 
   @Override
   public CommandView openView() {
-    return reader.openView(writes.createMark(remote.getKeyLockCount()));
+    return reader.openView(writes.createSavepoint(remote.getKeyLockCount()));
   }
 
   @Override
@@ -224,21 +224,21 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public void discardReadsAtRollback(Savepoint statementStart) {
-    reader.markReadsFailed(((WriteSet.Mark) statementStart).getReadCount());
+    reader.markReadsFailed(((WriteSet.Savepoint) statementStart).getReadCount());
   }
 
   @Override
   public void rollbackTo(Savepoint savepoint) {
     reader.discardFailedReads();
-    writes.rollbackTo((WriteSet.Mark) savepoint);
-    reads.revokeReadsFrom(((WriteSet.Mark) savepoint).getReadCount());
+    writes.rollbackTo((WriteSet.Savepoint) savepoint);
+    reads.revokeReadsFrom(((WriteSet.Savepoint) savepoint).getReadCount());
 
-    remote.unlockKeysAfter(((WriteSet.Mark) savepoint).getKeyLockCount());
+    remote.unlockKeysAfter(((WriteSet.Savepoint) savepoint).getKeyLockCount());
   }
 
   @Override
   public void unlockKeysAfter(Savepoint savepoint) {
-    int keyLockCount = ((WriteSet.Mark) savepoint).getKeyLockCount();
+    int keyLockCount = ((WriteSet.Savepoint) savepoint).getKeyLockCount();
     lastCall = lastCall.whenComplete((_, _) -> remote.unlockKeysAfter(keyLockCount));
   }
 
@@ -246,8 +246,8 @@ public final class OriginTransaction implements Transaction {
   public CompletableFuture<Void> restartFrom(Savepoint savepoint) {
     return runWhileActive(
         () -> {
-          reads.truncate(((WriteSet.Mark) savepoint).getReadCount());
-          writes.rollbackTo((WriteSet.Mark) savepoint);
+          reads.truncate(((WriteSet.Savepoint) savepoint).getReadCount());
+          writes.rollbackTo((WriteSet.Savepoint) savepoint);
           return refresher.refreshAfterLocks();
         });
   }
@@ -326,7 +326,7 @@ public final class OriginTransaction implements Transaction {
   @Override
   public CompletableFuture<Boolean> lockHotRows(Savepoint statementStart) {
     return runWhileActive(
-        () -> locks.lockHotRows(statementId, ((WriteSet.Mark) statementStart).getReadCount()));
+        () -> locks.lockHotRows(statementId, ((WriteSet.Savepoint) statementStart).getReadCount()));
   }
 
   @Override
@@ -401,7 +401,8 @@ public final class OriginTransaction implements Transaction {
       return CompletableFuture.completedFuture(false);
     }
     return runWhileActive(
-        () -> refresher.hasChangedReads(((WriteSet.Mark) savepoint).getReadCount(), relationId));
+        () ->
+            refresher.hasChangedReads(((WriteSet.Savepoint) savepoint).getReadCount(), relationId));
   }
 
   @Override

@@ -33,26 +33,26 @@ import org.jspecify.annotations.Nullable;
  * are staged, so savepoints never fall inside a stage. Not thread-safe, except {@link #close}.
  */
 final class WriteSet implements AutoCloseable {
-  /** A point in the reads and writes. */
-  static final class Mark implements Transaction.Savepoint {
+  /** A point in the reads and writes. Each statement and each {@link CommandView} has one too. */
+  static final class Savepoint implements Transaction.Savepoint {
     private final int layerIndex;
     private final int writeVersion;
     private final long writeCount;
     private final int readCount;
     private final int keyLockCount;
     private final long bufferedBytes;
-    private @Nullable Mark previous;
+    private @Nullable Savepoint previous;
     private boolean isReleased;
     private int rowCountSavepoint;
 
-    private Mark(
+    private Savepoint(
         int layerIndex,
         int writeVersion,
         long writeCount,
         int readCount,
         int keyLockCount,
         long bufferedBytes,
-        @Nullable Mark previous) {
+        @Nullable Savepoint previous) {
       this.keyLockCount = keyLockCount;
       this.layerIndex = layerIndex;
       this.writeVersion = writeVersion;
@@ -99,8 +99,16 @@ final class WriteSet implements AutoCloseable {
 
   private Set<Long> stageIds = Set.of();
   private Set<Long> lockedRelationIds = Set.of();
-  private Mark statementStart = new Mark(0, 0, 0, 0, 0, 0, null);
+
+  /**
+   * The newest savepoint that is not released, or the initial one. Only the writes after it can be
+   * staged.
+   */
+  private Savepoint statementStart = new Savepoint(0, 0, 0, 0, 0, 0, null);
+
   private long bufferedBytes;
+
+  /** The sum over the buffers of {@link #layers}, as is {@link #bufferedBytes}. */
   private long bufferedWriteCount;
 
   /** The number of buffered and staged writes that were not rolled back. */
@@ -191,16 +199,16 @@ final class WriteSet implements AutoCloseable {
     }
   }
 
-  Mark createMark(int keyLockCount) {
-    // Overlapping views would otherwise retain all released marks.
-    for (Mark older = statementStart.previous;
+  Savepoint createSavepoint(int keyLockCount) {
+    // Overlapping views would otherwise retain all released savepoints.
+    for (Savepoint older = statementStart.previous;
         older != null && older.isReleased;
         older = older.previous) {
       statementStart.previous = older.previous;
     }
     int rowCountSavepoint = rowCounts.createSavepoint(statementStart.previous == null);
     statementStart =
-        new Mark(
+        new Savepoint(
             layers.size() - 1,
             getTopBuffer().getVersion(),
             totalWriteCount,
@@ -212,22 +220,22 @@ final class WriteSet implements AutoCloseable {
     return statementStart;
   }
 
-  void releaseMark(Mark mark) {
-    // Cursors release their marks in any order.
-    mark.isReleased = true;
+  void releaseSavepoint(Savepoint savepoint) {
+    // Cursors release their savepoints in any order.
+    savepoint.isReleased = true;
     while (statementStart.isReleased && statementStart.previous != null) {
       statementStart = statementStart.previous;
     }
   }
 
   /** See {@link CommandView#shouldRelease}. Only the top buffer can be staged. */
-  boolean shouldReleaseMark(Mark mark, MemoryAccount memory) {
-    if (mark.layerIndex != layers.size() - 1) {
+  boolean shouldReleaseSavepoint(Savepoint savepoint, MemoryAccount memory) {
+    if (savepoint.layerIndex != layers.size() - 1) {
       return false;
     }
     long thresholdBytes = limits.stagingThresholdBytes();
-    long retainedBytes = getTopBuffer().getSizeBytes() - (bufferedBytes - mark.bufferedBytes);
-    return retainedBytes + WRITE_OVERHEAD_BYTES * mark.writeVersion > thresholdBytes / 4
+    long retainedBytes = getTopBuffer().getSizeBytes() - (bufferedBytes - savepoint.bufferedBytes);
+    return retainedBytes + WRITE_OVERHEAD_BYTES * savepoint.writeVersion > thresholdBytes / 4
         && (bufferedBytes > limits.maxBufferedBytes() / 2 || memory.isUnderPressure());
   }
 
@@ -238,20 +246,20 @@ final class WriteSet implements AutoCloseable {
         + (lastFlush.isDone() ? 0 : flushingHeapBytes);
   }
 
-  void rollbackTo(Mark mark) {
+  void rollbackTo(Savepoint savepoint) {
     deletedRanges.clear();
-    List<Layer> removedLayers = layers.subList(mark.layerIndex + 1, layers.size());
+    List<Layer> removedLayers = layers.subList(savepoint.layerIndex + 1, layers.size());
     for (Layer layer : removedLayers) {
       if (layer.staged() != null) {
         listedKeyCount -= layer.staged().getKeySummary().clearHashes();
       }
     }
     removedLayers.clear();
-    getTopBuffer().rollbackTo(mark.writeVersion);
-    rowCounts.rollbackTo(mark.rowCountSavepoint);
+    getTopBuffer().rollbackTo(savepoint.writeVersion);
+    rowCounts.rollbackTo(savepoint.rowCountSavepoint);
     updateBufferedBytes();
-    statementStart = mark;
-    totalWriteCount = mark.writeCount;
+    statementStart = savepoint;
+    totalWriteCount = savepoint.writeCount;
   }
 
   /** Returns the first {@code count} keys that the top buffer received. */
@@ -274,15 +282,15 @@ final class WriteSet implements AutoCloseable {
   }
 
   /** Returns the number of writes before {@code end}, or of all if that is null. */
-  long countWrites(@Nullable Mark end) {
+  long countWrites(@Nullable Savepoint end) {
     return end == null ? totalWriteCount : end.writeCount;
   }
 
-  boolean hasWriteAfter(Mark start) {
+  boolean hasWriteAfter(Savepoint start) {
     return totalWriteCount > start.writeCount;
   }
 
-  boolean hasWriteAfter(byte[] key, Mark start) {
+  boolean hasWriteAfter(byte[] key, Savepoint start) {
     for (int i = layers.size() - 1; i >= start.layerIndex; i--) {
       Layer layer = layers.get(i);
       if (layer.buffer().hasWriteFrom(key, i == start.layerIndex ? start.writeVersion : 0)
@@ -295,18 +303,18 @@ final class WriteSet implements AutoCloseable {
     return false;
   }
 
-  private int getVisibleLayerCount(@Nullable Mark end) {
+  private int getVisibleLayerCount(@Nullable Savepoint end) {
     return end == null ? layers.size() : end.layerIndex + 1;
   }
 
-  private int getVisibleVersion(int layerIndex, @Nullable Mark end) {
+  private int getVisibleVersion(int layerIndex, @Nullable Savepoint end) {
     return end != null && end.layerIndex == layerIndex
         ? end.writeVersion
         : layers.get(layerIndex).buffer().getVersion();
   }
 
   /** Returns the last mutation of {@code key} before {@code end}, or of all if that is null. */
-  @Nullable Mutation findMutation(byte[] key, @Nullable Mark end) {
+  @Nullable Mutation findMutation(byte[] key, @Nullable Savepoint end) {
     for (int i = getVisibleLayerCount(end) - 1; i >= 0; i--) {
       Layer layer = layers.get(i);
       Mutation mutation = layer.buffer().findMutation(key, getVisibleVersion(i, end));
@@ -322,7 +330,7 @@ final class WriteSet implements AutoCloseable {
 
   /** Returns {@code lower} with the writes before {@code end} applied, or all if that is null. */
   KeyValueIterator overlay(
-      KeyValueIterator lower, KeyRange range, boolean isReverse, @Nullable Mark end) {
+      KeyValueIterator lower, KeyRange range, boolean isReverse, @Nullable Savepoint end) {
     KeyValueIterator entries = lower;
     for (int i = 0; i < getVisibleLayerCount(end); i++) {
       Layer layer = layers.get(i);
@@ -335,7 +343,7 @@ final class WriteSet implements AutoCloseable {
   }
 
   /**
-   * Returns whether the writes since the newest live mark are large enough for {@link
+   * Returns whether the writes since the newest live savepoint are large enough for {@link
    * #stageStatement}.
    */
   boolean shouldStageStatement(MemoryAccount memory) {
@@ -360,7 +368,7 @@ final class WriteSet implements AutoCloseable {
     stageLayer(topIndex, fromVersion, isContinued, statementStart.readCount, snapshotPosition);
   }
 
-  /** Stages until {@link #shouldStageForCommit} is false. Marks are invalid afterward. */
+  /** Stages until {@link #shouldStageForCommit} is false. Savepoints are invalid afterward. */
   CompletableFuture<Long> stageForCommit(long snapshotPosition, StageDirectory directory) {
     return lastFlush.thenComposeAsync(
         position -> {
