@@ -79,6 +79,11 @@ public final class KeyLayout {
     return Arrays.copyOf(key, key.length + 1);
   }
 
+  /** Returns whether the key {@code first} sorts strictly before {@code second}. */
+  public static boolean isBefore(byte[] first, byte[] second) {
+    return Arrays.compareUnsigned(first, second) < 0;
+  }
+
   /**
    * Returns the range, without stored keys, whose deletion asks every shard to compact a relation.
    */

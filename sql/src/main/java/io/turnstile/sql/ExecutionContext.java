@@ -4,12 +4,16 @@ import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.function.FunctionContext;
 import io.turnstile.transaction.Transaction;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a statement needs from its session. */
 public interface ExecutionContext extends FunctionContext {
+  /** Returns the values of all built-in settings, by name. */
+  Map<String, String> listSettings();
+
   default SearchPath getSearchPath() {
     return SearchPath.STORED;
   }

@@ -5,21 +5,17 @@ import io.turnstile.sql.ddl.OnlineSchemaChange;
 import io.turnstile.sql.ddl.SchemaChanges;
 import io.turnstile.sql.ddl.SchemaEditor;
 import io.turnstile.sql.expression.EngineServices;
-import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.SchemaStatement;
 import io.turnstile.sql.parser.StatementShape;
 import io.turnstile.transaction.Transaction;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A DDL statement. It is transactional, unless it runs as an {@link OnlineSchemaChange}. */
-final class SchemaChangeStatement implements SqlStatement {
+final class SchemaChangeStatement extends DefinitionStatement {
 
   private final SchemaStatement statement;
-  private final int tokenCount;
-  private final StatementShape shape;
   private final EngineServices services;
   private final IndexBuildService indexBuilds;
   private final @Nullable TableFromQuery tableFromQuery;
@@ -31,26 +27,15 @@ final class SchemaChangeStatement implements SqlStatement {
       EngineServices services,
       IndexBuildService indexBuilds,
       Function<String, SqlStatement> queryPreparer) {
+    super(shape, tokenCount);
     tableFromQuery =
         statement instanceof SchemaStatement.CreateTable create && create.source() != null
             ? new TableFromQuery(
                 create, create.source(), queryPreparer.apply(create.source().text()), services)
             : null;
     this.indexBuilds = indexBuilds;
-    this.tokenCount = tokenCount;
     this.statement = statement;
-    this.shape = shape;
     this.services = services;
-  }
-
-  @Override
-  public boolean isReadOnly() {
-    return false;
-  }
-
-  @Override
-  public boolean isSchemaChange() {
-    return true;
   }
 
   @Override
@@ -61,41 +46,6 @@ final class SchemaChangeStatement implements SqlStatement {
   @Override
   public boolean checksPrivileges() {
     return true;
-  }
-
-  @Override
-  public boolean locksRows() {
-    return false;
-  }
-
-  @Override
-  public long getStatementId() {
-    return 0;
-  }
-
-  @Override
-  public StatementShape getShape() {
-    return shape;
-  }
-
-  @Override
-  public boolean returnsRows() {
-    return false;
-  }
-
-  @Override
-  public int getParameterCount() {
-    return 0;
-  }
-
-  @Override
-  public long estimateHeapBytes() {
-    return tokenCount * Lexer.RETAINED_BYTES_PER_TOKEN;
-  }
-
-  @Override
-  public StatementDescription describe(Transaction transaction, ExecutionContext context) {
-    return new StatementDescription(List.of(), List.of());
   }
 
   @Override

@@ -132,6 +132,11 @@ final class ColumnChanges {
               .formatted(column.name(), table.name()));
       return;
     }
+    makeColumnOrdinary(table, columnIndex);
+  }
+
+  private void makeColumnOrdinary(TableDefinition table, int columnIndex) {
+    ColumnDefinition column = table.columns().get(columnIndex);
     editor.modifyTable(
         table.fullName(),
         builder ->
@@ -209,12 +214,7 @@ final class ColumnChanges {
               .formatted(column.name(), table.name()));
       return;
     }
-    editor.modifyTable(
-        table.fullName(),
-        builder ->
-            builder
-                .columns()
-                .set(columnIndex, column.withKind(Kind.ORDINARY).withExpression(Optional.empty())));
+    makeColumnOrdinary(table, columnIndex);
     new SequenceChanges(editor)
         .dropSequence(column.findIdentitySequenceName().orElseThrow(), false);
   }

@@ -1,5 +1,7 @@
 package io.turnstile.sql.executor;
 
+import static io.turnstile.log.KeyLayout.isBefore;
+
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.sql.executor.KeyConditions.ScanRange;
@@ -121,10 +123,6 @@ public final class SharedScan {
       sharedValues.add(expression);
     }
     expression.operands().forEach(this::addValues);
-  }
-
-  private static boolean isBefore(byte[] first, byte[] second) {
-    return Arrays.compareUnsigned(first, second) < 0;
   }
 
   /** The qualifying rows of one execution. */

@@ -4,7 +4,6 @@ import io.turnstile.sql.activity.ClusterSessions;
 import io.turnstile.sql.function.AdvisoryLocks;
 import io.turnstile.sql.function.FunctionContext;
 import io.turnstile.sql.type.OutputStyle;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +33,6 @@ record FixedStyleContext(FunctionContext session, OutputStyle style) implements 
   @Override
   public @Nullable String getSetting(String name) {
     return session.getSetting(name);
-  }
-
-  @Override
-  public Map<String, String> listSettings() {
-    return session.listSettings();
   }
 
   @Override

@@ -6,7 +6,6 @@ import io.turnstile.sql.activity.ClusterSessions;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlTimeZone;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +34,6 @@ public interface FunctionContext {
 
   /** Returns a session setting as {@code SHOW} does, or null if it does not exist. */
   @Nullable String getSetting(String name);
-
-  /** Returns the values of all built-in settings, by name. */
-  Map<String, String> listSettings();
 
   /** Changes a setting as {@code SET} does; without a value, as {@code RESET} does. */
   void changeSetting(String name, Optional<String> value, boolean isLocal);

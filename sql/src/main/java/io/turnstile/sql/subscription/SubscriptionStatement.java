@@ -1,12 +1,10 @@
 package io.turnstile.sql.subscription;
 
+import io.turnstile.sql.DefinitionStatement;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.FixedResult;
-import io.turnstile.sql.SqlStatement;
-import io.turnstile.sql.StatementDescription;
 import io.turnstile.sql.StatementResult;
 import io.turnstile.sql.expression.EngineServices;
-import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.StatementShape;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.parser.TokenStream;
@@ -16,18 +14,15 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A subscription statement. One that connects to the source runs outside any transaction. */
-public final class SubscriptionStatement implements SqlStatement {
+public final class SubscriptionStatement extends DefinitionStatement {
   private final SubscriptionCommand command;
-  private final StatementShape shape;
-  private final int tokenCount;
   private final EngineServices services;
   private final Subscriber subscriber;
 
   public SubscriptionStatement(
       String text, List<Token> tokens, EngineServices services, Subscriber subscriber) {
+    super(StatementShape.create(text, tokens), tokens.size());
     command = new SubscriptionParser(new TokenStream(text, tokens), subscriber).parseCommand();
-    shape = StatementShape.create(text, tokens);
-    tokenCount = tokens.size();
     this.services = services;
     this.subscriber = subscriber;
   }
@@ -36,51 +31,6 @@ public final class SubscriptionStatement implements SqlStatement {
     return tokens.size() > 2
         && tokens.get(1).matches("subscription")
         && List.of("create", "alter", "drop").stream().anyMatch(tokens.getFirst()::matches);
-  }
-
-  @Override
-  public StatementShape getShape() {
-    return shape;
-  }
-
-  @Override
-  public boolean isReadOnly() {
-    return false;
-  }
-
-  @Override
-  public boolean isSchemaChange() {
-    return true;
-  }
-
-  @Override
-  public boolean locksRows() {
-    return false;
-  }
-
-  @Override
-  public long getStatementId() {
-    return 0;
-  }
-
-  @Override
-  public boolean returnsRows() {
-    return false;
-  }
-
-  @Override
-  public int getParameterCount() {
-    return 0;
-  }
-
-  @Override
-  public long estimateHeapBytes() {
-    return tokenCount * Lexer.RETAINED_BYTES_PER_TOKEN;
-  }
-
-  @Override
-  public StatementDescription describe(Transaction transaction, ExecutionContext context) {
-    return new StatementDescription(List.of(), List.of());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.turnstile.storage.buffer;
 
+import static io.turnstile.log.KeyLayout.isBefore;
+
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
@@ -120,9 +122,5 @@ final class EmptyRanges {
       }
     }
     ranges = next;
-  }
-
-  private static boolean isBefore(byte[] left, byte[] right) {
-    return Arrays.compareUnsigned(left, right) < 0;
   }
 }

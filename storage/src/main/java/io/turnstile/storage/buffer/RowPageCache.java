@@ -1,5 +1,7 @@
 package io.turnstile.storage.buffer;
 
+import static io.turnstile.log.KeyLayout.isBefore;
+
 import io.turnstile.log.Hashes;
 import io.turnstile.log.KeyRange;
 import java.util.Arrays;
@@ -188,9 +190,5 @@ final class RowPageCache {
   private void removePage(Map.Entry<byte[], RowPage> entry) {
     pages.remove(entry.getKey());
     budget.usedBytes().addAndGet(-entry.getValue().getSizeBytes());
-  }
-
-  private static boolean isBefore(byte[] first, byte[] second) {
-    return Arrays.compareUnsigned(first, second) < 0;
   }
 }

@@ -1,5 +1,7 @@
 package io.turnstile.storage.rocksdb;
 
+import static io.turnstile.log.KeyLayout.isBefore;
+
 import io.turnstile.log.KeyRange;
 import io.turnstile.runtime.Codec;
 import java.util.ArrayList;
@@ -110,9 +112,5 @@ final class FamilyMap {
     if (isBefore(start, end)) {
       parts.add(new Segment(new KeyRange(start, end), family));
     }
-  }
-
-  private static boolean isBefore(byte[] left, byte[] right) {
-    return Arrays.compareUnsigned(left, right) < 0;
   }
 }

@@ -1,5 +1,7 @@
 package io.turnstile.transaction.dispute;
 
+import static io.turnstile.log.KeyLayout.isBefore;
+
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import java.util.ArrayList;
@@ -147,9 +149,5 @@ public final class KeyRangeSet {
       }
     }
     return low;
-  }
-
-  private static boolean isBefore(byte[] first, byte[] second) {
-    return Arrays.compareUnsigned(first, second) < 0;
   }
 }

@@ -1,5 +1,7 @@
 package io.turnstile.transaction.snapshot;
 
+import static io.turnstile.log.KeyLayout.isBefore;
+
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.runtime.BlockingHook;
@@ -156,9 +158,5 @@ final class ScanPageCache {
       pagesByPosition.pollFirstEntry();
     }
     return pages;
-  }
-
-  private static boolean isBefore(byte[] first, byte[] second) {
-    return Arrays.compareUnsigned(first, second) < 0;
   }
 }
