@@ -17,13 +17,18 @@ final class ArchiveReplay {
   private final LogPosition lastPosition;
   private final Instant beforeTime;
   private final Consumer<Batch> consumer;
+
+  /** The end of the last batch that the consumer has received, or the backup's cursor. */
   private Cursor end;
 
   /** Whether every commit through {@link #end} is known to precede {@link #beforeTime}. */
   private boolean isBeforeTime;
 
   private LogPosition checkedPosition = LogPosition.ZERO;
+
+  /** Whether the last visited batch with a time was at or after {@link #beforeTime}. */
   private boolean hasReachedTime;
+
   private boolean hasUntimedCommit;
 
   private ArchiveReplay(

@@ -49,9 +49,13 @@ final class ArchiveSlot {
   /** The slot's cursor; empty unless the last answer showed this run as its owner. */
   private Optional<SlotCursor> committedCursor = Optional.empty();
 
+  /** The running or last change of the slot; at most one runs at a time. */
   private CompletableFuture<LogPosition> update =
       CompletableFuture.completedFuture(LogPosition.ZERO);
+
+  /** The consecutive failed updates, which also selects the member for the next. */
   private int failureCount;
+
   private long nextCheckNanos = System.nanoTime();
   private long nextAdvanceNanos = System.nanoTime();
 

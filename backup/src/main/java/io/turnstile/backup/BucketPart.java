@@ -19,6 +19,8 @@ final class BucketPart implements ArchivePart {
 
   private final Environment environment;
   private final ImmutableSegmentWriter writer;
+
+  /** When the last {@link #sync} began, whether or not it had batches. */
   private long lastUploadNanos;
 
   BucketPart(Environment environment, ObjectDisk disk, Path directory) {

@@ -51,6 +51,7 @@ public final class ObjectDisk implements Disk {
   private final Map<Path, Optional<byte[]>> smallFiles = new HashMap<>();
   private final Map<Path, CompletableFuture<Optional<byte[]>>> downloads = new HashMap<>();
 
+  /** Once present, each change first checks that the lock file still names this process. */
   private volatile Optional<Lock> lock = Optional.empty();
 
   ObjectDisk(ObjectStore store) {

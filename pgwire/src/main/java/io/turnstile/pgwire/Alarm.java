@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 final class Alarm {
   private final ScheduledExecutorService timer;
   private final Runnable action;
+
+  /** At most one run is scheduled, for {@link #pendingDeadlineNanos}. */
   private @Nullable ScheduledFuture<?> pendingRun;
+
   private long pendingDeadlineNanos;
   private boolean isClosed;
 

@@ -118,7 +118,9 @@ final class Scheduler implements Executor, AutoCloseable {
   /** Concurrent updates can get lost. */
   private volatile long meanTaskNanos;
 
+  /** Set before the watchdog parks without a timeout; a task that finds it set unparks it. */
   private volatile boolean isWatchdogParked;
+
   private volatile boolean isClosed;
 
   /** A thread beyond {@code maxThreadCount} counts as refused by the operating system. */

@@ -42,14 +42,19 @@ final class ChangeStream implements ChangeListener {
   private final ExecutionContext context;
   private final PgOutputWriter writer;
   private final PublicationFilter filter;
+
+  /** Non-null from the acquisition of the slot, which precedes every call of the listener. */
   private @Nullable SlotReader reader;
+
   private int changeCount;
   private long pollNanos = System.nanoTime();
 
   /** The last message of the consumer, or the last request for one. */
   private long contactNanos = pollNanos;
 
+  /** The pings since the consumer's last message. */
   private int unansweredPingCount;
+
   private boolean isReplyRequested;
 
   /** The consumer has been told that it has everything through this position. */

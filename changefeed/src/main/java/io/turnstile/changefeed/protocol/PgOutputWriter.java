@@ -45,7 +45,10 @@ final class PgOutputWriter {
   /** What {@link #largeValues} add to the buffer. */
   private int largeValueBytes;
 
+  /** Where the unfinished message starts in {@link #buffer}. */
   private int messageOffset;
+
+  /** The result of {@link #getSizeBytes} before that message. */
   private int sizeBeforeMessageBytes;
 
   /** The clock when the buffer received its first message. */

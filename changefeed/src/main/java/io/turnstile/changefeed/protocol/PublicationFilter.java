@@ -42,6 +42,11 @@ final class PublicationFilter {
   private final Map<Long, Relation> relationsByOid = new HashMap<>();
   private long position;
   private long commitEpochMicros;
+
+  /**
+   * Whether the current transaction's {@code Begin} is written, which its first selected change
+   * does.
+   */
   private boolean hasBegun;
 
   /** A subscriber can truncate a foreign key's tables only together, so one message has all. */

@@ -31,6 +31,7 @@ final class DecodingMemory {
   /** The reservations of all accounts but {@link #oversizedAccount}. At most the limit. */
   private long usedBytes;
 
+  /** The one account whose reservation did not fit the limit, if any. */
   private @Nullable Account oversizedAccount;
 
   DecodingMemory(long limitBytes) {

@@ -49,11 +49,21 @@ public final class SlotReader implements AutoCloseable {
   private final Runnable release;
   private final Registration logListener;
   private final ChangeDecoder decoder;
+
+  /**
+   * The end of the last decoded batch. It starts at the slot's cursor, so it can precede {@link
+   * #sentPosition}.
+   */
   private Cursor cursor;
+
+  /** The running or last commit of {@link #flushedPosition}; the periodic ones never overlap. */
   private CompletableFuture<?> confirmation = CompletableFuture.completedFuture(null);
+
   private long confirmationNanos;
   private CompletableFuture<?> probe = CompletableFuture.completedFuture(null);
   private long probeNanos;
+
+  /** Non-null only inside {@link #waitForLog}. */
   private volatile @Nullable Thread waitingThread;
 
   /** The listener has received every transaction through this position. */
@@ -63,6 +73,8 @@ public final class SlotReader implements AutoCloseable {
   private volatile long flushedPosition;
 
   private volatile boolean isCatchingUp = true;
+
+  /** When the consumer last sent a status update, or acquired the slot. */
   private volatile long lastContactNanos;
 
   /**

@@ -60,7 +60,10 @@ final class MemberSlotKeeper {
   private final SequencerClient sequencerClient;
   private final BooleanSupplier isLeading;
   private final Map<String, Progress> progressBySlotName = new HashMap<>();
+
+  /** No further change is planned until this one is done. */
   private CompletableFuture<?> pendingChange = CompletableFuture.allOf();
+
   private long lastAdvanceNanos;
 
   /** The log's end at the previous update. */

@@ -67,6 +67,7 @@ final class ProvisionalSlots {
   /** Replaced under this object's lock. */
   private volatile List<Entry> entries;
 
+  /** The running or last {@link #startDecision}. Guarded by this object's lock. */
   private CompletableFuture<?> decision = CompletableFuture.allOf();
 
   ProvisionalSlots(Disk disk, Path dataDirectory) {

@@ -56,8 +56,13 @@ final class CopyComparison {
 
   private final List<Difference> shownDifferences = new ArrayList<>();
   private final Map<Integer, Long> wrongKeyCounts = new HashMap<>();
+
+  /** A superset of the differing keys that no write has decided; they stay disputed. */
   private KeyRangeSet undecidedKeys = KeyRangeSet.EMPTY;
+
+  /** Equals the sum of the next three counts once every differing key has been seen. */
   private long differingKeyCount;
+
   private long repairedKeyCount;
   private long chosenKeyCount;
   private long undecidedKeyCount;

@@ -78,7 +78,10 @@ final class PlanningState {
   private final LiteralBindings literals = new LiteralBindings();
   private final ExpressionEquivalence equivalence = new ExpressionEquivalence(literals);
   private final Collations collations = new Collations();
+
+  /** The slots that any expression reads. It must be complete before a scan is built. */
   private final BitSet usedSlots = new BitSet();
+
   private final BitSet computedSlots = new BitSet();
   private final Map<QualifiedName, CatalogEntry> relations = new HashMap<>();
   private final Map<QualifiedName, CatalogEntry> relationsOfViews = new HashMap<>();
@@ -100,12 +103,18 @@ final class PlanningState {
   private final NameResolver storedNames;
   private NameResolver names;
   private boolean canRemoveReferencedKeys;
+
+  /** The slots that were read since the innermost running {@link #capture} began. */
   private BitSet capturedSlots = new BitSet();
+
   private @Nullable ViewAnalyzer viewAnalyzer;
   private @Nullable TypeAnnotator typeAnnotator;
   private @Nullable PlanEstimates estimates;
   private boolean hasTypedLists;
+
+  /** The number of views whose queries enclose what is being bound. */
   private int viewDepth;
+
   private int systemCatalogSlot = -1;
   private int slotCount;
   private int volatileCallCount;
@@ -117,7 +126,10 @@ final class PlanningState {
 
   private int lastQueryHeight;
   private long heapBytes;
+
+  /** At least {@link #heapBytes}; {@link #memoryAccount} is charged when it grows. */
   private long reservedBytes;
+
   private LongConsumer memoryAccount = _ -> {};
 
   PlanningState(Catalog catalog, List<SqlType> parameterTypes, int tokenCount) {

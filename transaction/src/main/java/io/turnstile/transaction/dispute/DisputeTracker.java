@@ -65,7 +65,10 @@ public final class DisputeTracker {
   /** For {@code verify} itself, which must read what it disputes. */
   private final ReadGuard permissiveGuard = new ReadGuard(Long.MAX_VALUE, KeyRangeSet.EMPTY);
 
+  /** A cache, usually of the highest position read. A race only costs another read. */
   private volatile Entry newestEntry = new Entry(-1, null, KeyRangeSet.EMPTY, false);
+
+  /** Its position and its keys only grow. Written under this object's lock. */
   private volatile History history = new History(-1, KeyRangeSet.EMPTY);
 
   public DisputeTracker(int nodeId) {
