@@ -138,11 +138,6 @@ public final class Leader {
     return node.hasElapsed(lastCommitTick, duration);
   }
 
-  /** Returns the configuration in effect, whether or not it is committed. */
-  public List<Voter> getVoters() {
-    return voters;
-  }
-
   public List<Voter> getCommittedVoters() {
     return committedVoters;
   }

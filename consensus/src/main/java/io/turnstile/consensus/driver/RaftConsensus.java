@@ -94,16 +94,6 @@ public final class RaftConsensus implements Consensus {
       EventLoop loop,
       ConsensusLog log,
       MembershipView membershipView,
-      Path directory) {
-    this(environment, network, loop, log, membershipView, directory, ConsensusTuning.DEFAULT);
-  }
-
-  public RaftConsensus(
-      Environment environment,
-      Network network,
-      EventLoop loop,
-      ConsensusLog log,
-      MembershipView membershipView,
       Path directory,
       ConsensusTuning tuning) {
     this.environment = environment;

@@ -1,6 +1,5 @@
 package io.turnstile.transaction.snapshot;
 
-import io.turnstile.log.Cursor;
 import io.turnstile.log.KeyRange;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ReadView;
@@ -95,10 +94,6 @@ public final class ServingView {
     this.disputes = disputes;
     this.view = view;
     prefetcher = new Prefetcher(view);
-  }
-
-  Cursor getCursor() {
-    return view.getCursor();
   }
 
   public byte @Nullable [] get(byte[] key) {
