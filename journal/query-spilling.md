@@ -25,6 +25,9 @@ A start removes a file whose process died between its creation and its unlinking
 and one client's 990 small cursors failed every other user's report with `53400`. A quota for each session would only need more sessions. Each operator now writes
 extents of 256 KiB in the file with the fewest users. A single file for the node would need no count, but one old cursor at its end would retain all of its space.
 
+**Cursors have a share.** Spilling does not bound idle cursors: on a node with 1 GiB, 271 that had each sorted 2,000 rows filled the query memory, and the sorts of all other sessions failed.
+Cursors and suspended portals are now limited to three quarters of it. They can still fail each other, and a result that its client does not read is not counted as one.
+
 **The log comes first.** The files of a node take at most half of the free space above the log's reserve. In the first test run, a test of the memory limit with
 100 million rows kept spilling instead of failing, which is why `temp_file_limit` exists too.
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +41,25 @@ final class RetainedStateTest extends ServerTestBase {
     client.addParse("", "EXECUTE s(repeat('x', " + VALUE_LENGTH + "))").addBind("p", "");
     assertThat(client.addMessage('E', "p", 1).sync()).endsWith("D:1 s Z:T");
     assertThat(queryMemory.getUsedBytes()).isGreaterThan(VALUE_LENGTH);
+  }
+
+  @Test
+  void suspendedPortalsOfManySessionsLeaveAQuarterOfTheQueryMemory() throws IOException {
+    List<WireClient> idleClients = new ArrayList<>();
+    String reply = "";
+    while (!reply.contains("E:")) {
+      WireClient idle = connect();
+      idleClients.add(idle);
+      idle.query("BEGIN; PREPARE s(text) AS SELECT generate_series(1, 5) WHERE $1 <> ''");
+      idle.addParse("", "EXECUTE s(repeat('x', " + 4 * VALUE_LENGTH + "))").addBind("p", "");
+      reply = idle.addMessage('E', "p", 1).sync();
+    }
+    long usedBytes = queryMemory.getUsedBytes();
+    for (WireClient idle : idleClients) {
+      idle.close();
+    }
+    assertThat(reply).contains("E:53200");
+    assertThat(usedBytes).isLessThanOrEqualTo(queryMemory.getLimitBytes() / 4 * 3);
   }
 
   @Test

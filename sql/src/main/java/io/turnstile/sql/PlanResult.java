@@ -216,6 +216,11 @@ final class PlanResult implements StatementResult {
   }
 
   @Override
+  public void moveToCursorShare() {
+    frame.moveToCursorShare();
+  }
+
+  @Override
   public void endMemoryAllowance() {
     frame.endMemoryAllowance(Math.min(plan.heapBytes(), SHARED_PLAN_BYTES));
   }

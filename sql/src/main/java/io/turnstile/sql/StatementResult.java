@@ -46,6 +46,9 @@ public interface StatementResult extends AutoCloseable {
   /** Declares that {@code rowCount} calls of {@link #nextRow} follow, unless the rows end first. */
   default void prepareFetch(long rowCount) {}
 
+  /** Charges the result to the cursors' share of the query memory, or fails with {@code 53200}. */
+  default void moveToCursorShare() {}
+
   /** Charges what the result retains to the node's query memory, or fails with {@code 53200}. */
   default void endMemoryAllowance() {}
 

@@ -24,6 +24,7 @@ final class SuspendableResult implements StatementResult {
   /** False while {@code run} is only planned, so that the next step can still restart. */
   private boolean hasStarted;
 
+  private boolean isInCursorShare;
   private boolean hasAllowance = true;
   private long parameterBytes;
 
@@ -59,6 +60,9 @@ final class SuspendableResult implements StatementResult {
     run.close();
     run = firstStep.apply(rowCount);
     hasStarted = true;
+    if (isInCursorShare) {
+      run.moveToCursorShare();
+    }
     if (!hasAllowance) {
       run.endMemoryAllowance();
     }
@@ -100,6 +104,12 @@ final class SuspendableResult implements StatementResult {
   @Override
   public void materialize() {
     prepareFetch(ALL_ROWS);
+  }
+
+  @Override
+  public void moveToCursorShare() {
+    isInCursorShare = true;
+    run.moveToCursorShare();
   }
 
   @Override

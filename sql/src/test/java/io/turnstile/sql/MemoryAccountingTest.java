@@ -22,6 +22,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What statements and sessions retain is charged to the 16 MiB of a {@link TestDatabase}. */
 final class MemoryAccountingTest {
@@ -36,6 +38,31 @@ final class MemoryAccountingTest {
                 50,
                 i -> "DECLARE c" + i + " CURSOR FOR SELECT id FROM documents; FETCH 1 FROM c" + i))
         .isEqualTo("53200");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SAVEPOINT s; DECLARE c%1$d CURSOR FOR %2$s; FETCH 1 FROM c%1$d",
+        "DECLARE c%1$d CURSOR WITH HOLD FOR %2$s; COMMIT; BEGIN; SAVEPOINT s"
+      })
+  void idleCursorsLeaveMemoryToOtherSessions(String statementFormat) {
+    database.query("CREATE TABLE notes (id int PRIMARY KEY, body text)");
+    database.query("INSERT INTO notes SELECT n, repeat('x', 500) FROM generate_series(1, 60) n");
+    try (var session = new TestSession(database)) {
+      session.execute("BEGIN");
+      String sqlState = "";
+      for (int i = 0; sqlState.isEmpty(); i++) {
+        String query = "SELECT * FROM notes ORDER BY body";
+        sqlState = session.execute(statementFormat.formatted(i, query)).sqlState();
+      }
+      assertThat(sqlState).isEqualTo("53200");
+
+      assertThat(
+              database.query("SELECT cardinality(array_agg(n)) FROM generate_series(1, 20000) n"))
+          .isEqualTo("20000");
+    }
+    assertThat(database.getMemoryBudget().getUsedBytes()).isZero();
   }
 
   @Test

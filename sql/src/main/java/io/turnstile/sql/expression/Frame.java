@@ -350,6 +350,11 @@ public final class Frame implements AutoCloseable, Workspace.Owner {
     memory.endAllowance(OPEN_CURSOR_BYTES + planBytes);
   }
 
+  /** See {@link PoolAccount#moveToCursorShare}. */
+  public void moveToCursorShare() {
+    memory.moveToCursorShare();
+  }
+
   /**
    * Accounts for the largest value that {@code slot} has held, which a paused statement retains.
    */

@@ -12,9 +12,29 @@ import org.jspecify.annotations.Nullable;
 /** The memory that all statements of a node share for sorts, hash tables and buffered rows. */
 public final class MemoryPool {
   private final MemoryBudget budget;
+  private final String errorMessage;
+  private final String errorHint;
+  private final MemoryPool cursorShare;
 
   public MemoryPool(MemoryBudget budget) {
     this.budget = budget;
+    errorMessage =
+        "statements, sorts, hash tables and buffered rows exceed the node's query memory";
+    errorHint = "Add an index or a LIMIT, process fewer rows at once, or raise --memory.";
+    cursorShare = new MemoryPool(this);
+  }
+
+  /** Creates the cursors' share of {@code parent}. */
+  private MemoryPool(MemoryPool parent) {
+    budget = parent.budget.createShare(parent.budget.getLimitBytes() / 4 * 3);
+    errorMessage = "cursors and suspended portals exceed their share of the node's query memory";
+    errorHint = "Close the cursors that are no longer needed, or raise --memory.";
+    cursorShare = this;
+  }
+
+  /** Returns the share for results that wait for their clients, so that they cannot fill this. */
+  public MemoryPool getCursorShare() {
+    return cursorShare;
   }
 
   /** Runs {@code task}, and releases what it has reserved through its argument. */
@@ -35,11 +55,8 @@ public final class MemoryPool {
 
   public void reserve(long byteCount) {
     if (!budget.tryReserve(byteCount)) {
-      throw new SqlException(
-              SqlState.OUT_OF_MEMORY,
-              "statements, sorts, hash tables and buffered rows exceed the node's query memory: "
-                  + budget)
-          .withHint("Add an index or a LIMIT, process fewer rows at once, or raise --memory.");
+      throw new SqlException(SqlState.OUT_OF_MEMORY, errorMessage + ": " + budget)
+          .withHint(errorHint);
     }
   }
 

@@ -4,7 +4,7 @@ import io.turnstile.runtime.MemoryAllowance;
 
 /** One owner's use of a {@link MemoryPool}, above a small allowance. Not thread-safe. */
 public final class PoolAccount implements AutoCloseable {
-  private final MemoryPool pool;
+  private MemoryPool pool;
   private final MemoryAllowance allowance;
   private boolean hasAllowance;
   private long usedBytes;
@@ -41,6 +41,17 @@ public final class PoolAccount implements AutoCloseable {
       reservedBytes = usedBytes;
     }
     var _ = allowance.coverBytes(usedBytes - reservedBytes);
+  }
+
+  /** Charges present and later use to {@link MemoryPool#getCursorShare}; fails with 53200. */
+  public void moveToCursorShare() {
+    MemoryPool share = pool.getCursorShare();
+    if (!share.equals(pool)) {
+      pool.release(reservedBytes);
+      reservedBytes = 0;
+      pool = share;
+      reserve(0);
+    }
   }
 
   /** Charges all present and later use to the pool, and {@code fixedBytes} once. */

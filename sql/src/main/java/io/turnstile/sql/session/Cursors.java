@@ -56,6 +56,7 @@ final class Cursors {
     }
     StatementResult result = query.get();
     cursorsByName.put(name, new Cursor(result, isHoldable, savepointNumber, null));
+    result.moveToCursorShare();
     result.endMemoryAllowance();
     result.reserveForParameters(parameterBytes);
   }

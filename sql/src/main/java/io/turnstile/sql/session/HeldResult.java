@@ -34,7 +34,7 @@ final class HeldResult implements StatementResult, Workspace.Owner {
   HeldResult(StatementResult source, SpillLimits spillLimits) {
     this.spillLimits = spillLimits;
     columns = source.getColumns();
-    memory = new PoolAccount(spillLimits.pool(), 0);
+    memory = new PoolAccount(spillLimits.pool().getCursorShare(), 0);
     try (source) {
       memory.reserve(
           FIXED_BYTES + new StatementDescription(List.of(), columns).estimateHeapBytes());

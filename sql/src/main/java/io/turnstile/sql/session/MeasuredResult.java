@@ -114,6 +114,11 @@ final class MeasuredResult implements StatementResult {
   }
 
   @Override
+  public void moveToCursorShare() {
+    result.moveToCursorShare();
+  }
+
+  @Override
   public void endMemoryAllowance() {
     result.endMemoryAllowance();
   }

@@ -70,13 +70,14 @@ public final class Portal implements AutoCloseable {
 
   /** Prepares to stay open between statements. Only a session's single portal has an allowance. */
   public void suspend() {
-    if (openPortals.size() > 1) {
-      try {
+    try {
+      result.moveToCursorShare();
+      if (openPortals.size() > 1) {
         result.endMemoryAllowance();
-      } catch (SqlException exception) {
-        close();
-        throw exception;
       }
+    } catch (SqlException exception) {
+      close();
+      throw exception;
     }
   }
 
