@@ -61,6 +61,7 @@ COMMENT ON EXTENSION pgcrypto IS 'keys'
 SELECT extname, extnamespace::regnamespace, extversion FROM pg_extension
 SELECT obj_description(oid, 'pg_extension') FROM pg_extension WHERE extname = 'pgcrypto'
 SELECT name, installed_version FROM pg_available_extensions WHERE name IN ('pgcrypto', 'pg_stat_statements')
+SELECT e.extname, a.default_version FROM pg_extension e LEFT JOIN pg_catalog.pg_available_extensions() a(name, default_version, comment) ON a.name = e.extname
 CREATE TABLE tokens (id uuid DEFAULT archive.uuid_generate_v4() PRIMARY KEY, n int)
 INSERT INTO tokens (n) VALUES (1), (2) RETURNING substr(id::text, 15, 1)
 SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'tokens'::regclass

@@ -53,6 +53,7 @@ public final class CatalogFunctions {
     addAbsentObjectFunctions();
     ReplicationFunctions.addFunctions();
     AccessFunctions.addFunctions();
+    ExtensionRows.addFunctions();
     StatisticsRows.addSizeFunctions();
     add(
         "pg_blocking_pids",
@@ -70,7 +71,9 @@ public final class CatalogFunctions {
 
   /** Returns whether the catalog function {@code name} returns a list of rows. */
   public static boolean isSetFunction(String name) {
-    return name.equals(AccessFunctions.EXPLODE_ACL) || ReplicationFunctions.isSetFunction(name);
+    return name.equals(AccessFunctions.EXPLODE_ACL)
+        || name.equals(ExtensionRows.LIST_AVAILABLE)
+        || ReplicationFunctions.isSetFunction(name);
   }
 
   public static CatalogFunction resolve(String name, List<SqlType> argumentTypes) {

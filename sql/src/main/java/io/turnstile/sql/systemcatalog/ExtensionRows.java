@@ -4,14 +4,35 @@ import io.turnstile.sql.catalog.Extension;
 import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.Token;
+import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.Strings;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** The rows of {@code pg_extension}, and the names of the extensions' functions. */
 final class ExtensionRows {
+  static final String LIST_AVAILABLE = "pg_available_extensions";
+
   private static final String UUID_FUNCTION = "uuid_generate_v4";
 
   private ExtensionRows() {}
+
+  static void addFunctions() {
+    CatalogFunctions.add(
+        LIST_AVAILABLE,
+        List.of(),
+        SqlType.ofRecord(
+            List.of(
+                new SqlType.Field("name", SqlType.NAME),
+                new SqlType.Field("default_version", SqlType.TEXT),
+                new SqlType.Field("comment", SqlType.TEXT))),
+        (_, _) ->
+            Optional.of(
+                Extension.VERSIONS.entrySet().stream()
+                    .map(entry -> Arrays.asList(entry.getKey(), entry.getValue(), null))
+                    .toList()));
+  }
 
   static List<Extension> listExtensions(SystemCatalog catalog) {
     return catalog.getCachedValue("extensions", () -> Extension.listAll(catalog.getReader()));
