@@ -84,7 +84,10 @@ final class IndexExpressionMatcher {
                         : isEquivalent(firstOperands.get(i), secondOperands.get(i)));
   }
 
-  /** {@link ExpressionEquivalence#isEquivalent} compares a shared value only at the {@code Let} above. */
+  /**
+   * {@link ExpressionEquivalence#isEquivalent} compares a shared value only at the {@code Let}
+   * above.
+   */
   private boolean readsSharedValue(Expression expression) {
     return expression instanceof Leaves.Temporary temporary
         ? sharedValuesBySlot.containsKey(temporary.slot())
