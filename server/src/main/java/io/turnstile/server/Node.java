@@ -63,7 +63,7 @@ import org.slf4j.LoggerFactory;
 public final class Node {
 
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration REVOCATION_POLL_INTERVAL = Duration.ofMillis(250);
   private static final int FEED_HEAP_DIVISOR = 16;

@@ -45,7 +45,8 @@ final class SimulatedNode {
 
   static final Path DATA_DIRECTORY = Path.of("/data");
 
-  private static final Duration SHUTDOWN_STEP_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration DRAIN_TIME = Duration.ofMillis(200);
   private static final Logger logger = LoggerFactory.getLogger(SimulatedNode.class);
 
@@ -322,13 +323,13 @@ final class SimulatedNode {
   boolean stopCleanly() {
     SimulatedProcess process = getProcess();
     CompletableFuture<Void> transfer = runCommand(core -> core.getConsensus().transferLeadership());
-    var _ = simulation.pollUntil(transfer::isDone, SHUTDOWN_STEP_TIMEOUT);
+    var _ = simulation.pollUntil(transfer::isDone, TRANSFER_TIMEOUT);
     simulation.runFor(DRAIN_TIME);
     if (!process.isAlive()) {
       return false;
     }
     CompletableFuture<Boolean> stop = runCommand(core -> core.getConsensus().stopVoting());
-    var _ = simulation.pollUntil(stop::isDone, SHUTDOWN_STEP_TIMEOUT);
+    var _ = simulation.pollUntil(stop::isDone, STOP_TIMEOUT);
     killProcess();
     return stop.exceptionally(_ -> false).getNow(false);
   }

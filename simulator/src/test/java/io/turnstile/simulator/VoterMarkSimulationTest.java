@@ -1,5 +1,6 @@
 package io.turnstile.simulator;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,6 +67,35 @@ final class VoterMarkSimulationTest {
       waitUntilServing(node, RESTART_TIMEOUT);
       simulation.runFor(SETTLING_TIME);
     }
+  }
+
+  /**
+   * The leader can fail while another voter drains its clients, after its transfer of leadership.
+   */
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void stopDuringOrAfterAFailoverIsWitnessed(boolean isElected, boolean isOldLeaderSilent) {
+    List<SimulatedNode> voters = startVoters(3, /* clientCount= */ 1);
+    SimulatedNode oldLeader = voters.getFirst();
+    if (isOldLeaderSilent) {
+      oldLeader.getProcess().setPaused(true);
+    } else {
+      oldLeader.killProcess();
+    }
+    if (isElected) {
+      simulation.runUntil(
+          () -> cluster.findLeader().filter(not(oldLeader::equals)).isPresent(), TIMEOUT);
+    }
+    SimulatedNode stopped = isElected ? cluster.findLeader().orElseThrow() : voters.getLast();
+
+    boolean isWitnessed =
+        simulation.await(stopped.runCommand(core -> core.getConsensus().stopVoting()));
+
+    assertThat(isWitnessed).isTrue();
+    stopped.killProcess();
+    stopped.rebootMachine();
+    stopped.startProcess();
+    waitUntilServing(stopped, TIMEOUT);
   }
 
   @Test

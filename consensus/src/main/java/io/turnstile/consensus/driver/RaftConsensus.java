@@ -340,7 +340,8 @@ public final class RaftConsensus implements Consensus {
       return CompletableFuture.completedFuture(false);
     }
     return CompletableFuture.completedFuture(current.node())
-        .thenComposeAsync(StopDeposit::depositToken, loop)
+        .thenComposeAsync(
+            node -> StopDeposit.depositToken(node, loop, this::transferLeadership), loop)
         .thenApplyAsync(stop -> stop.flatMap(current.node()::stopVoting), loop)
         .thenApplyAsync(
             mark -> {
