@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -55,6 +56,14 @@ final class S3ObjectStore implements ObjectStore {
   static ObjectStore connect(String bucketName, Map<String, String> variables) {
     var settings = new S3Settings(variables);
     Optional<URI> endpoint = settings.findEndpoint();
+    UrlConnectionHttpClient.Builder httpClient =
+        UrlConnectionHttpClient.builder()
+            .connectionTimeout(SOCKET_TIMEOUT)
+            .socketTimeout(SOCKET_TIMEOUT);
+    settings
+        .findTrustManager()
+        .ifPresent(
+            manager -> httpClient.tlsTrustManagersProvider(() -> new TrustManager[] {manager}));
     S3ClientBuilder builder =
         S3Client.builder()
             .region(Region.of(settings.getRegion()))
@@ -66,10 +75,7 @@ final class S3ObjectStore implements ObjectStore {
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
-            .httpClientBuilder(
-                UrlConnectionHttpClient.builder()
-                    .connectionTimeout(SOCKET_TIMEOUT)
-                    .socketTimeout(SOCKET_TIMEOUT))
+            .httpClientBuilder(httpClient)
             .overrideConfiguration(
                 configuration ->
                     configuration

@@ -2,12 +2,16 @@ package io.turnstile.backup;
 
 import io.turnstile.backup.BackupException.Kind;
 import io.turnstile.runtime.SystemDisk;
+import io.turnstile.server.SecretsDirectory;
+import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import javax.net.ssl.TrustManager;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -70,6 +74,11 @@ final class S3Settings {
     return value.map(Integer::parseInt).orElse(DEFAULT_MAX_ATTEMPT_COUNT);
   }
 
+  /** Returns empty for the JDK's certificate authorities. */
+  Optional<TrustManager> findTrustManager() {
+    return findValue("AWS_CA_BUNDLE", "ca_bundle").map(S3Settings::readCaBundle);
+  }
+
   /** Takes all parts from the environment, or all from the profile. */
   AwsCredentials getCredentials() {
     boolean usesVariables = findVariable("AWS_ACCESS_KEY_ID").isPresent();
@@ -109,6 +118,14 @@ final class S3Settings {
           .ifPresent(file -> files.addFile(ProfileFile.builder().content(file).type(type).build()));
     } catch (RuntimeException _) {
       throw createError("path=" + path.orElseThrow() + " is not a readable AWS profile file");
+    }
+  }
+
+  private static TrustManager readCaBundle(String path) {
+    try {
+      return SecretsDirectory.createTrustManager(Path.of(path));
+    } catch (IOException | GeneralSecurityException _) {
+      throw createError("AWS_CA_BUNDLE must name a readable PEM file of certificates");
     }
   }
 

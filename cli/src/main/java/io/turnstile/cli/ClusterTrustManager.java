@@ -5,13 +5,11 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
 
@@ -28,18 +26,11 @@ final class ClusterTrustManager extends X509ExtendedTrustManager {
 
   static SSLContext createSslContext(Path caCertificateFile) throws IOException {
     try {
-      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-      trustStore.load(null, null);
-      for (X509Certificate authority : SecretsDirectory.readCertificates(caCertificateFile)) {
-        trustStore.setCertificateEntry("ca-" + trustStore.size(), authority);
-      }
-      TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
-      factory.init(trustStore);
       SSLContext context = SSLContext.getInstance("TLSv1.3");
       context.init(
           null,
           new TrustManager[] {
-            new ClusterTrustManager((X509TrustManager) factory.getTrustManagers()[0])
+            new ClusterTrustManager(SecretsDirectory.createTrustManager(caCertificateFile))
           },
           null);
       return context;

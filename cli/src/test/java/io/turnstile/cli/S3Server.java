@@ -3,6 +3,8 @@ package io.turnstile.cli;
 import static io.turnstile.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.server.SecretsDirectory;
+import io.turnstile.server.SecretsGenerator;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -21,7 +23,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
-/** SeaweedFS on the loopback interface, with one bucket. */
+/** SeaweedFS on the loopback interface, with one bucket, over HTTP and HTTPS. */
 final class S3Server implements AutoCloseable {
   static final String BUCKET = "backups";
   static final String KEY_ID = "TESTKEYID0001";
@@ -29,6 +31,8 @@ final class S3Server implements AutoCloseable {
 
   private final Process process;
   private final String endpoint;
+  private final String httpsEndpoint;
+  private final SecretsDirectory secrets;
   private final S3Client client;
 
   S3Server(Path directory) throws Exception {
@@ -44,6 +48,7 @@ final class S3Server implements AutoCloseable {
               "credentials": [{"accessKey": "%s", "secretKey": "%s"}]}]}
             """
                 .formatted(KEY_ID, SECRET));
+    secrets = SecretsGenerator.createSecrets(directory.resolve("secrets"), List.of());
     var command =
         new ArrayList<>(
             List.of(
@@ -61,6 +66,8 @@ final class S3Server implements AutoCloseable {
                 "-s3",
                 "-s3.config=" + identities,
                 "-s3.localSocket=" + directory.resolve("s3.sock"),
+                "-s3.cert.file=" + secrets.getNodeCertificateFile(),
+                "-s3.key.file=" + secrets.getNodeKeyFile(),
                 "-s3.port.iceberg=0"));
     List<ServerSocket> sockets = new ArrayList<>();
     for (String service : List.of("master", "volume", "filer", "s3")) {
@@ -70,6 +77,9 @@ final class S3Server implements AutoCloseable {
       }
     }
     endpoint = "http://127.0.0.1:" + sockets.getLast().getLocalPort();
+    sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+    command.add("-s3.port.https=" + sockets.getLast().getLocalPort());
+    httpsEndpoint = "https://127.0.0.1:" + sockets.getLast().getLocalPort();
     client =
         S3Client.builder()
             .endpointOverride(URI.create(endpoint))
@@ -115,6 +125,14 @@ final class S3Server implements AutoCloseable {
     variables.put("AWS_ACCESS_KEY_ID", KEY_ID);
     variables.put("AWS_SECRET_ACCESS_KEY", SECRET);
     return builder;
+  }
+
+  String getHttpsEndpoint() {
+    return httpsEndpoint;
+  }
+
+  Path getCaCertificateFile() {
+    return secrets.getCaCertificateFile();
   }
 
   List<String> listKeys(String prefix) {

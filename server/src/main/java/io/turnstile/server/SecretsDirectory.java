@@ -9,10 +9,14 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 
 /** The files of a secrets directory. Clients need only the CA certificate and a password. */
 public record SecretsDirectory(Path path) {
@@ -70,6 +74,19 @@ public record SecretsDirectory(Path path) {
     } catch (CertificateException e) {
       throw new IOException("path=" + file + " is not a certificate file: " + e.getMessage(), e);
     }
+  }
+
+  /** Returns a trust manager that accepts only the authorities in a PEM file. */
+  public static X509TrustManager createTrustManager(Path caCertificateFile)
+      throws IOException, GeneralSecurityException {
+    KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+    trustStore.load(null, null);
+    for (X509Certificate authority : readCertificates(caCertificateFile)) {
+      trustStore.setCertificateEntry("ca-" + trustStore.size(), authority);
+    }
+    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+    factory.init(trustStore);
+    return (X509TrustManager) factory.getTrustManagers()[0];
   }
 
   public Path getUsersFile() {
