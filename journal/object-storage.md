@@ -27,6 +27,19 @@ Compared by reasoning; only the chosen options were built.
 - `log prune` listed the directory again after each deleted segment, which is quadratic with 8,640 segments a day. It now does so only while the marker is missing.
 - A reader that lists segments and then reads the manifest takes a running archiver's newest segment for lost. Manifests are now read first.
 
+## An independent test
+
+A model that had not written the code ran three nodes under recorded writes against MinIO of 2025-01-20, over HTTPS.
+
+| Tried | Result |
+|---|---|
+| A private CA | Only the JVM's trust store worked, and the manual did not say so. The commands now read `AWS_CA_BUNDLE`. |
+| Nine minutes of SIGKILL for the archiver, `backup` and MinIO, with second archivers and `log prune` | Six restores to a marked position had every write acknowledged before it, and none that began after it. An outage of 25 s ends the commands with 3. |
+| The last or a middle segment missing, empty, truncated to one batch or with a flipped bit; the same damage of the manifest | `restore` exited with 5 each time, and left its directory empty. |
+| A replica from a backup and the archive | It copied no snapshot, and had all 133,835 acknowledged rows. |
+| `log dump` during `log prune` | Once in seven it exited with 5 for a segment that was just deleted. The manual says to repeat it. |
+| `verify --archive` | [Two bugs](bugs/verify-stale-bucket-listing.md) |
+
 ## Figures
 
 One node with two shards, SeaweedFS 4.18 and the command on the same eight shared cores, without TLS; one run each. The times show only the order of magnitude.

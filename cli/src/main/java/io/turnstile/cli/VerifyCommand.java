@@ -62,9 +62,7 @@ final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Optional<LogArchive> archive =
-        Optional.ofNullable(archiveLocation)
-            .map(location -> LogArchive.openExisting("--archive", location));
+    Optional<LogArchive> archive = openArchive();
     var request =
         new VerifyRequest(timeout.toMillis(), archive.isPresent(), keptNodeId, skipsIndexes);
     try (NodeClient client = endpoints.createClient()) {
@@ -77,7 +75,12 @@ final class VerifyCommand implements Callable<Integer> {
       if (archive.isPresent()
           && !report.isLimitedToDisputes()
           && report.disputes().differingRangeCount() > 0) {
-        rewriteFromArchive(archive.get());
+        // The final report covers only the disputed keys, and omits the nodes that differed.
+        spec.commandLine()
+            .getErr()
+            .printf("%s%nRepairing from the archive%n", VerifyReportPrinter.renderReport(report));
+        // An open bucket keeps its listing, whose end the nodes may have purged during the scan.
+        openArchive().ifPresent(this::rewriteFromArchive);
         report = verifier.verify(endpoint, request);
       }
       spec.commandLine()
@@ -90,6 +93,11 @@ final class VerifyCommand implements Callable<Integer> {
           ? ExitCode.CONNECTION_FAILURE
           : exitCode;
     }
+  }
+
+  private Optional<LogArchive> openArchive() {
+    return Optional.ofNullable(archiveLocation)
+        .map(location -> LogArchive.openExisting("--archive", location));
   }
 
   private void rewriteFromArchive(LogArchive archive) {

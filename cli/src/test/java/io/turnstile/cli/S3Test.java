@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.cli.LocalCluster.NodeOptions;
 import io.turnstile.cli.TestCluster.CommandResult;
 import io.turnstile.workload.Queries;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +16,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.jar.JarFile;
 import org.junit.jupiter.api.AfterAll;
@@ -204,6 +207,73 @@ class S3Test {
   }
 
   @Test
+  void verifyRepairsFromTheLogThatWasArchivedAfterItsStart() throws Exception {
+    LocalCluster cluster = testCluster.create(3, 3);
+    cluster.waitUntilServing(cluster.addNodes(1, NodeOptions.NONE), TIMEOUT);
+    String archive = "--archive=" + URL + "repair";
+    runClient("log", "archive", "--once", archive).assertSuccess();
+    Process verify;
+    // The command has opened the archive when it connects to its first endpoint.
+    try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      listener.setSoTimeout((int) TIMEOUT.toMillis());
+      verify =
+          startProcess(
+              createProcess(
+                  "verify",
+                  archive,
+                  "--secrets-dir=" + cluster.getSecrets().orElseThrow().path(),
+                  "--endpoints=127.0.0.1:%d,%s"
+                      .formatted(listener.getLocalPort(), cluster.planNode(1).getHttpAddress())));
+      try (var _ = listener.accept()) {
+        sendSignal(verify, "STOP");
+      }
+    }
+    try (Connection connection = testCluster.connect(cluster.getNode(0))) {
+      Queries.execute(connection, "CREATE TABLE t (v text); INSERT INTO t VALUES ('right-value')");
+    }
+    List<LocalNode> nodes = cluster.addNodes(2, NodeOptions.NONE);
+    cluster.waitUntilServing(nodes, TIMEOUT);
+    runClient("log", "archive", "--once", archive).assertSuccess();
+    // Only the archive then has the log of that row.
+    testCluster.runClientCommand("node", "remove", "1").assertSuccess();
+    waitUntil("the founder exits", cluster.getNode(0)::isRemoved);
+    cluster.stopAll();
+    VerifyTest.changeValue(nodes.getFirst(), "right-value", "wrong-value");
+    for (LocalNode node : nodes) {
+      cluster.startNode(node, NodeOptions.NONE);
+    }
+    cluster.waitUntilServing(nodes, TIMEOUT);
+
+    sendSignal(verify, "CONT");
+
+    assertThat(verify.waitFor()).as(readOutput(verify)).isEqualTo(ExitCode.MISMATCH);
+    assertThat(readOutput(verify)).contains("DIFFERS", "2 of 2 nodes match");
+    try (Connection connection = testCluster.connect(nodes.getFirst())) {
+      assertThat(PublisherTest.query(connection, "TABLE t")).containsExactly("right-value");
+    }
+  }
+
+  @Test
+  void trustsOnlyTheAuthoritiesOfTheCaBundle() throws Exception {
+    LocalCluster cluster = testCluster.start(1);
+    ProcessBuilder command =
+        server.configure(
+            testCluster.createClientProcess(
+                "log", "archive", "--once", "--archive=" + URL + "tls"));
+    Map<String, String> variables = command.environment();
+    variables.put("AWS_ENDPOINT_URL", server.getHttpsEndpoint());
+    variables.put("AWS_CA_BUNDLE", server.getCaCertificateFile().toString());
+    TestCluster.runProcess(command).assertSuccess();
+
+    variables.put("AWS_MAX_ATTEMPTS", "1");
+    variables.put(
+        "AWS_CA_BUNDLE", cluster.getSecrets().orElseThrow().getCaCertificateFile().toString());
+    assertThat(TestCluster.runProcess(command).output()).contains("SSLHandshakeException");
+    variables.put("AWS_CA_BUNDLE", directory.resolve("absent").toString());
+    assertThat(TestCluster.runProcess(command).exitCode()).isEqualTo(ExitCode.INVALID_ARGUMENTS);
+  }
+
+  @Test
   void errorsOmitTheCredentials() throws Exception {
     ProcessBuilder command = createProcess("log", "dump", "--archive=" + URL + "absent");
     command.environment().put("AWS_SECRET_ACCESS_KEY", "wrong-" + S3Server.SECRET);
@@ -294,7 +364,16 @@ class S3Test {
   }
 
   private Process startClient(String... arguments) throws Exception {
-    ProcessBuilder builder = server.configure(testCluster.createClientProcess(arguments));
+    return startProcess(server.configure(testCluster.createClientProcess(arguments)));
+  }
+
+  private static void sendSignal(Process process, String signalName) throws Exception {
+    TestCluster.runProcess(
+            new ProcessBuilder("bash", "-c", "kill -s " + signalName + " " + process.pid()))
+        .assertSuccess();
+  }
+
+  private Process startProcess(ProcessBuilder builder) throws Exception {
     builder
         .environment()
         .merge("TURNSTILE_JAVA_OPTS", " -Djava.io.tmpdir=" + directory, String::concat);

@@ -211,7 +211,7 @@ final class VerifyTest {
     return changed;
   }
 
-  private static void changeValue(LocalNode node, String oldText, String newText) throws Exception {
+  static void changeValue(LocalNode node, String oldText, String newText) throws Exception {
     editEntries(
         node,
         oldText,
