@@ -198,8 +198,7 @@ public final class SqlConnection implements AutoCloseable {
     String message =
         error != null
             ? error.getMessage()
-            : failure.getMessage()
-                + (failure.getCause() == null ? "" : " (" + failure.getCause().getMessage() + ")");
+            : failure.getMessage() + describeCause(failure.getCause());
     SqlState state =
         Arrays.stream(SqlState.values())
             .filter(known -> known.getCode().equals(failure.getSQLState()))
@@ -209,6 +208,14 @@ public final class SqlConnection implements AutoCloseable {
     return error == null || error.getHint() == null
         ? translated
         : translated.withHint(error.getHint());
+  }
+
+  private static String describeCause(@Nullable Throwable cause) {
+    return cause == null
+        ? ""
+        : " ("
+            + Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName())
+            + ")";
   }
 
   /** Asks the server to end the running statement, which a closed socket does not. */
