@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.cli.TestCluster.CommandResult;
 import io.turnstile.server.SecretsDirectory;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.workload.Queries;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -208,6 +209,30 @@ final class MigrateCommandTest {
     }
     assertThat(runMigration("cutover").assertSuccess()).contains("All 3 rows", "keeps the rows");
     assertThat(query(target, "SELECT FROM pg_publication")).isEmpty();
+  }
+
+  @Test
+  void cutoverRefusesToContinueAnInterruptedCutoverBack() throws Exception {
+    runMigration("start").assertSuccess();
+    runMigration("cutover", "--reverse").assertSuccess();
+    // This is the state of a 'cutover --back' that was killed in its pause.
+    Queries.execute(target, "ALTER TABLE app.t READ ONLY");
+
+    CommandResult result = runMigration("cutover");
+
+    assertThat(result.output()).contains("--back").doesNotContain("Turnstile accepts writes");
+    assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
+    runMigration("cutover", "--back").assertSuccess();
+  }
+
+  @Test
+  void sideThatRejectsWritesReturnsNoSequenceValueOfTheOther() throws Exception {
+    runMigration("start").assertSuccess();
+    runMigration("cutover").assertSuccess();
+    String statement = "SELECT nextval('app.t_id_seq')";
+    List<String> postgresValues = query(source, statement);
+    List<String> turnstileValues = query(target, statement);
+    KnownIssue.expectFailure(() -> assertThat(postgresValues).isNotEqualTo(turnstileValues));
   }
 
   @Test

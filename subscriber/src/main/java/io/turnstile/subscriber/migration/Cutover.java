@@ -45,6 +45,11 @@ public final class Cutover {
       if (!fence.isClosed()) {
         throw new MigrationException("no migration is running; see 'turnstile migrate start'");
       }
+      if (migration.hasSubscription(postgres)
+          && migration.listReadOnlyTables().containsAll(postgres.listColumnsByTable().keySet())) {
+        throw new MigrationException(
+            "both sides reject writes; if 'turnstile migrate cutover --back' was interrupted, repeat it");
+      }
     } else if (abandonUnlessDecided()) {
       migration.runOrAbandon(
           () -> moveWrites(reverseAddress),
