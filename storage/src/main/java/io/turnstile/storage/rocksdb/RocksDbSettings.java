@@ -164,9 +164,10 @@ final class RocksDbSettings implements AutoCloseable {
             String.valueOf(sizes.getBaseLevelBytes(family, 0)),
             "bottommost_file_compaction_delay",
             String.valueOf(LAST_LEVEL_REWRITE_DELAY.toSeconds()),
-            // About 10 bits for each key and prefix. Narrow rows are flushed after each drain.
+            // About 10 bits for each key and prefix. Beside wide rows, whose size then decides the
+            // flush, the index entries of many drains stay in memory. See journal/load-cost.md.
             "memtable_prefix_bloom_size_ratio",
-            family == Family.WIDE ? "0.004" : "0",
+            family == Family.BUSY ? "0" : "0.004",
             "compression",
             "kZSTD",
             "compression_opts",
