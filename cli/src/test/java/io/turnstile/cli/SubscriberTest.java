@@ -396,6 +396,17 @@ final class SubscriberTest {
   }
 
   @Test
+  void columnThatOnlyTheTargetGeneratesIgnoresTheSourcesValue() throws Exception {
+    executeOnSource("CREATE TABLE u (id int PRIMARY KEY, n int); INSERT INTO u VALUES (1, 0)");
+    executeOnTarget(
+        "CREATE TABLE u (id int PRIMARY KEY, n int GENERATED ALWAYS AS (2 * id) STORED)");
+    subscribe();
+    executeOnSource("INSERT INTO u VALUES (2, 0), (3, 0); UPDATE u SET id = 4 WHERE id = 3");
+    waitForBarrier();
+    assertThat(query(target, "SELECT n FROM u ORDER BY id")).containsExactly("2", "4", "8");
+  }
+
+  @Test
   void firstFailureAmongChangesThatAreReadAheadIsReported() throws Exception {
     executeOnSource("CREATE TABLE u (id int PRIMARY KEY, n bigint)");
     executeOnTarget("CREATE TABLE u (id int PRIMARY KEY, n int UNIQUE)");

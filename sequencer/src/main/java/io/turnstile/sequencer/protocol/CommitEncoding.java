@@ -1,7 +1,7 @@
 package io.turnstile.sequencer.protocol;
 
-import io.turnstile.log.Mutation;
 import io.turnstile.log.KeyRange;
+import io.turnstile.log.Mutation;
 import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.runtime.Codec;
@@ -53,7 +53,9 @@ final class CommitEncoding {
   /** A buffer that doubles would copy a bulk commit twice more, on the origin's event loop. */
   private static int estimateSizeBytes(Operation.Commit commit) {
     int sizeBytes =
-        OTHER_FIELD_BYTES + commit.rowChanges().length + Long.BYTES * commit.reads().points().values().length;
+        OTHER_FIELD_BYTES
+            + commit.rowChanges().length
+            + Long.BYTES * commit.reads().points().values().length;
     for (Mutation mutation : commit.mutations()) {
       sizeBytes += OVERHEAD_BYTES_PER_WRITE + mutation.key().length + mutation.value().length;
     }

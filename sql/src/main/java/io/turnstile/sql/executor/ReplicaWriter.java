@@ -39,8 +39,12 @@ public final class ReplicaWriter implements AutoCloseable {
   public static final class ParsedRow {
     private final @Nullable Object[] values;
 
-    private ParsedRow(@Nullable Object[] values) {
+    /** The stored form, if the fields alone decide it. */
+    private final byte @Nullable [] finalValue;
+
+    private ParsedRow(@Nullable Object[] values, byte @Nullable [] finalValue) {
       this.values = values;
+      this.finalValue = finalValue;
     }
   }
 
@@ -123,7 +127,8 @@ public final class ReplicaWriter implements AutoCloseable {
     for (int i = 0; i < fields.length; i++) {
       parseField(fields, i, values);
     }
-    return new ParsedRow(values);
+    boolean isComplete = !Arrays.asList(values).contains(UNCHANGED);
+    return new ParsedRow(values, isComplete ? writer.encodeFinalValue(values) : null);
   }
 
   /** Parses only the fields that identify an old row. */
@@ -135,7 +140,7 @@ public final class ReplicaWriter implements AutoCloseable {
         values[columnIndexes[fieldIndex]] = null;
       }
     }
-    return new ParsedRow(values);
+    return new ParsedRow(values, null);
   }
 
   /** Reads the keys that {@link #insertRow} checks. */
@@ -184,7 +189,7 @@ public final class ReplicaWriter implements AutoCloseable {
       row[defaultedColumnIndexes[i]] = defaults.get(i).evaluate(frame);
     }
     writer.checkRow(frame, row);
-    writer.insertRow(frame, row);
+    writer.insertRow(frame, row, newRow.finalValue);
   }
 
   public boolean containsRow(ParsedRow key) {
@@ -197,7 +202,7 @@ public final class ReplicaWriter implements AutoCloseable {
     if (old != null) {
       @Nullable Object[] row = old.values.clone();
       copyChangedValues(newRow, row);
-      writer.updateRow(frame, old.key, old.values, row);
+      writer.updateRow(frame, old.key, old.values, row, newRow.finalValue);
     }
     return old != null;
   }

@@ -103,11 +103,21 @@ public final class TableWriter {
     }
   }
 
+  /** Returns the stored value of {@code row}, or null if {@link #checkRow} can still change it. */
+  byte @Nullable [] encodeFinalValue(@Nullable Object[] row) {
+    return generatedColumns.isEmpty() ? codec.encodeValue(row) : null;
+  }
+
   /** Inserts a row that has passed {@link #checkRow}. */
   public void insertRow(Frame frame, @Nullable Object[] row) {
+    insertRow(frame, row, null);
+  }
+
+  /** {@code finalValue} is null, or from {@link #encodeFinalValue}. */
+  void insertRow(Frame frame, @Nullable Object[] row, byte @Nullable [] finalValue) {
     byte[] key = codec.getPrimaryIndex().encodeKey(row);
     requireUnusedKey(frame, key, row);
-    putRow(frame, key, row);
+    putRow(frame, key, row, finalValue);
     updateEntries(frame, null, row, true);
     updatePendingTable(frame, null, row);
     logRowChange(frame, null, row);
@@ -115,13 +125,23 @@ public final class TableWriter {
   }
 
   void updateRow(Frame frame, byte[] oldKey, @Nullable Object[] oldRow, @Nullable Object[] newRow) {
+    updateRow(frame, oldKey, oldRow, newRow, null);
+  }
+
+  /** {@code finalValue} is null, or from {@link #encodeFinalValue}. */
+  void updateRow(
+      Frame frame,
+      byte[] oldKey,
+      @Nullable Object[] oldRow,
+      @Nullable Object[] newRow,
+      byte @Nullable [] finalValue) {
     checkRow(frame, newRow);
     byte[] newKey = codec.getPrimaryIndex().encodeKey(newRow);
     if (!Arrays.equals(oldKey, newKey)) {
       requireUnusedKey(frame, newKey, newRow);
       frame.getWrites().delete(oldKey);
     }
-    putRow(frame, newKey, newRow);
+    putRow(frame, newKey, newRow, finalValue);
     updateEntries(frame, oldRow, newRow, true);
     updatePendingTable(frame, oldRow, newRow);
     logRowChange(frame, oldRow, newRow);
@@ -187,7 +207,7 @@ public final class TableWriter {
    */
   public void copyRow(Frame frame, @Nullable Object[] row) {
     checkRow(frame, row);
-    putRow(frame, codec.getPrimaryIndex().encodeKey(row), row);
+    putRow(frame, codec.getPrimaryIndex().encodeKey(row), row, null);
     updateEntries(frame, null, row, false);
   }
 
@@ -198,8 +218,9 @@ public final class TableWriter {
     }
   }
 
-  private void putRow(Frame frame, byte[] key, @Nullable Object[] row) {
-    byte[] value = codec.encodeValue(row);
+  private void putRow(
+      Frame frame, byte[] key, @Nullable Object[] row, byte @Nullable [] finalValue) {
+    byte[] value = finalValue != null ? finalValue : codec.encodeValue(row);
     ConstraintErrors.requireSizeWithin(table, key.length, BoundIndex.MAX_KEY_BYTES, "primary key");
     ConstraintErrors.requireSizeWithin(table, value.length, MAX_ROW_BYTES, "row");
     frame.getWrites().put(key, value);
