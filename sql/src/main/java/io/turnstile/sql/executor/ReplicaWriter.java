@@ -91,10 +91,7 @@ public final class ReplicaWriter implements AutoCloseable {
             .toList();
     writer =
         planner.createWriter(
-            table
-                .retainConstraints(name -> table.findForeignKey(name).isEmpty())
-                .withReplication(table.replication().withReadOnly(false)),
-            false);
+            table.retainConstraints(name -> table.findForeignKey(name).isEmpty()), false);
     keyIndex =
         writer.getIndexes().stream()
             .filter(index -> isKeyWithin(table, index.getDefinition(), keyColumnNames))
