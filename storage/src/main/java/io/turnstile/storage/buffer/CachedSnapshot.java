@@ -16,8 +16,8 @@ final class CachedSnapshot implements ShardEngine.Snapshot {
   /** Reading a group takes about as long as this many lookups. */
   private static final int GROUP_MISS_COUNT = 5;
 
-  /** Keys that differ only in these bits of their last byte share a page. */
-  private static final int GROUP_MASK = 0x1F;
+  /** This many keys of a shard, which differ only in their last byte, share a page. */
+  private static final int GROUP_KEY_COUNT = 32;
 
   /** A group of such rows fits in a page. */
   private static final int MAX_GROUP_VALUE_BYTES = 200;
@@ -66,17 +66,26 @@ final class CachedSnapshot implements ShardEngine.Snapshot {
 
   private void countGroupMiss(byte[] key) {
     int lastIndex = key.length - 1;
+    int mask = getGroupMask(key);
     byte[] start = key.clone();
-    start[lastIndex] = (byte) (key[lastIndex] & ~GROUP_MASK);
+    start[lastIndex] = (byte) (key[lastIndex] & ~mask);
     if (cache.shouldAdmit(start, version, GROUP_MISS_COUNT)) {
       byte[] last = key.clone();
-      last[lastIndex] = (byte) (key[lastIndex] | GROUP_MASK);
+      last[lastIndex] = (byte) (key[lastIndex] | mask);
       try (var rows = new RecordingIterator(new KeyRange(start, KeyLayout.getSuccessor(last)))) {
         while (rows.builder != null) {
           var _ = rows.advance();
         }
       }
     }
+  }
+
+  /** Adjacent keys of one component are spread over all shards, so their group is wider. */
+  private int getGroupMask(byte[] key) {
+    boolean isSpread =
+        KeyLayout.findComponentEnd(key, KeyLayout.findComponentEnd(key, 0)) == key.length;
+    int shardCount = isSpread ? Math.max(1, cache.getOpenShardCount()) : 1;
+    return Integer.highestOneBit(Math.min(1 << Byte.SIZE, GROUP_KEY_COUNT * shardCount)) - 1;
   }
 
   /** Reads cached pages as far as they are adjacent, and the rest of its range from RocksDB. */

@@ -8,6 +8,7 @@ import java.util.function.IntSupplier;
 public final class NodeBuffers {
   private final ArrayPool pool;
   private final RowPageCache.Budget pageBudget;
+  private final IntSupplier openShardCount;
   private final Executor drainExecutor;
 
   /**
@@ -18,6 +19,7 @@ public final class NodeBuffers {
    */
   public NodeBuffers(
       long budgetBytes, IntSupplier openShardCount, Executor drainExecutor, long hashSeed) {
+    this.openShardCount = openShardCount;
     this.drainExecutor = drainExecutor;
     pageBudget = new RowPageCache.Budget(getPageCacheBytes(budgetBytes));
     pool = new ArrayPool(budgetBytes, openShardCount, hashSeed);
@@ -30,6 +32,7 @@ public final class NodeBuffers {
 
   /** Returns an engine that buffers the writes to {@code base}, and owns it. */
   public ShardEngine createEngine(BaseEngine base) {
-    return new BufferedEngine(base, pool, new RowPageCache(pageBudget), drainExecutor);
+    return new BufferedEngine(
+        base, pool, new RowPageCache(pageBudget, openShardCount), drainExecutor);
   }
 }

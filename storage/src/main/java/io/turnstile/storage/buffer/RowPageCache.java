@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ final class RowPageCache {
   private static final int COUNT_MASK = 7;
 
   private final Budget budget;
+  private final IntSupplier openShardCount;
 
   /**
    * Disjoint, by start key. Each page has RocksDB's rows in every version from its first through
@@ -54,8 +56,13 @@ final class RowPageCache {
   /** A key's hash, with its recent misses in the low bits. Races only shift an admission. */
   private final int[] missCounters = new int[COUNTER_SLOT_COUNT];
 
-  RowPageCache(Budget budget) {
+  RowPageCache(Budget budget, IntSupplier openShardCount) {
     this.budget = budget;
+    this.openShardCount = openShardCount;
+  }
+
+  int getOpenShardCount() {
+    return openShardCount.getAsInt();
   }
 
   /** Returns the version of a RocksDB snapshot that is created before the next write. */

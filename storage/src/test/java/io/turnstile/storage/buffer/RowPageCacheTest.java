@@ -2,8 +2,10 @@ package io.turnstile.storage.buffer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
+import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.storage.EncodedMutations;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ShardEngine;
@@ -76,8 +78,9 @@ final class RowPageCacheTest {
 
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private final AtomicLong usedBytes = new AtomicLong();
+  private int shardCount = 16;
   private final RowPageCache cache =
-      new RowPageCache(new RowPageCache.Budget(BUDGET_BYTES, usedBytes));
+      new RowPageCache(new RowPageCache.Budget(BUDGET_BYTES, usedBytes), () -> shardCount);
   private final ArrayPool pool = new ArrayPool(8 << 20, () -> 1, 7);
   private int baseReadCount;
 
@@ -125,6 +128,23 @@ final class RowPageCacheTest {
     }
 
     assertThat(baseReadCount).isZero();
+  }
+
+  @ParameterizedTest(name = "shardCount={0}")
+  @ValueSource(ints = {1, 4, 16})
+  void groupOfOneComponentKeysCoversTheShardsShare(int count) {
+    shardCount = count;
+    for (int id = 256; id < 512; id += count) {
+      BinaryWriter key = KeyLayout.startKey(100);
+      KeyLayout.writeInteger(key, id);
+      rows.put(key.toByteArray(), new byte[150]);
+    }
+    ShardEngine.Snapshot snapshot = createSnapshot();
+
+    rows.forEach((key, value) -> assertThat(snapshot.get(key)).isEqualTo(value));
+
+    // Five lookups and one scan for each page of at most 32 rows.
+    assertThat(baseReadCount).isEqualTo(6 * Math.ceilDiv(rows.size(), 32));
   }
 
   @Test
