@@ -75,3 +75,11 @@ DROP SCHEMA archive CASCADE
 SELECT extname FROM pg_extension
 CREATE TABLE counted (id int GENERATED ALWAYS AS IDENTITY (START 5 INCREMENT 2), s serial)
 SELECT column_name, identity_start, identity_increment, identity_maximum, identity_minimum, identity_cycle FROM information_schema.columns WHERE table_name = 'counted'
+-- The columns of a replica identity stay NOT NULL
+CREATE TABLE identified (code int NOT NULL, note text NOT NULL)
+CREATE UNIQUE INDEX identified_code ON identified (code) INCLUDE (note)
+ALTER TABLE identified REPLICA IDENTITY USING INDEX identified_code
+ALTER TABLE identified ALTER code DROP NOT NULL
+ALTER TABLE identified ALTER note DROP NOT NULL
+ALTER TABLE identified REPLICA IDENTITY FULL
+ALTER TABLE identified ALTER code DROP NOT NULL

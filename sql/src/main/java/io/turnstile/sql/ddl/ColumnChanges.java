@@ -13,6 +13,7 @@ import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.TableBuilder;
 import io.turnstile.sql.catalog.TableDefinition;
+import io.turnstile.sql.catalog.TableReplication;
 import io.turnstile.sql.encoding.ValueCodec;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
@@ -344,6 +345,14 @@ final class ColumnChanges {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION,
           "column \"" + column.name() + "\" is in a primary key");
+    }
+    if (!set.isNotNull()
+        && TableReplication.findIdentityIndex(table)
+            .filter(index -> index.columnIndexes().contains(columnIndex))
+            .isPresent()) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "column \"" + column.name() + "\" is in index used as replica identity");
     }
     TableDefinition changedTable =
         editor.modifyTable(
