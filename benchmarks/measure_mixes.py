@@ -28,6 +28,8 @@ def measure_mix(cluster, mix, warmup_seconds, seconds):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--launcher", default="bin/turnstile")
+    parser.add_argument("--workload-launcher", help="another version's launcher for the clients")
+    parser.add_argument("--shop-mixes", nargs="+", choices=SHOP_MIXES, default=SHOP_MIXES)
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--memory", default="4GiB")
     parser.add_argument("--data-size", default="256MiB")
@@ -36,7 +38,8 @@ def main():
     parser.add_argument("--seconds", type=int, default=5, help="the shop's mixes run twice as long, and warm up twice as long")
     arguments = parser.parse_args()
     with start_local_cluster(arguments.launcher, arguments.nodes, arguments.memory) as cluster:
-        for mix, warmup_seconds in zip(SHOP_MIXES, [arguments.first_warmup_seconds, 2 * arguments.warmup_seconds]):
+        cluster.launcher = arguments.workload_launcher or arguments.launcher
+        for mix, warmup_seconds in zip(arguments.shop_mixes, [arguments.first_warmup_seconds, 2 * arguments.warmup_seconds]):
             run_workload(cluster, "init", "--drop", f"--mix={mix}", f"--data-size={arguments.data_size}")
             measure_mix(cluster, mix, warmup_seconds, 2 * arguments.seconds)
         run_workload(cluster, "init", "--drop", f"--data-size={arguments.data_size}")
