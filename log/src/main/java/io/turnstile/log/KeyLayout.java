@@ -125,11 +125,17 @@ public final class KeyLayout {
 
   /** Returns whether every key of {@code range} has the partition prefix of its start. */
   public static boolean isWithinOnePartition(KeyRange range) {
-    int prefixLength = findPartitionEnd(range.start(), 0, range.start().length);
-    return prefixLength >= 0
-        && Arrays.compareUnsigned(
-                range.end(), KeyRange.ofPrefix(Arrays.copyOf(range.start(), prefixLength)).end())
-            <= 0;
+    return findPartition(range.start())
+        .filter(partition -> Arrays.compareUnsigned(range.end(), partition.end()) <= 0)
+        .isPresent();
+  }
+
+  /** Returns the range of the keys that have the partition prefix of {@code key}, if it has one. */
+  public static Optional<KeyRange> findPartition(byte[] key) {
+    int prefixLength = findPartitionEnd(key, 0, key.length);
+    return prefixLength < 0
+        ? Optional.empty()
+        : Optional.of(KeyRange.ofPrefix(Arrays.copyOf(key, prefixLength)));
   }
 
   private static long hashPartition(byte[] bytes, int keyStart, int keyEnd) {

@@ -104,8 +104,13 @@ public interface ShardEngine extends AutoCloseable {
     return false;
   }
 
-  /** Reads the stored rows of a few recently written keys, so that their blocks are cached. */
-  default void warmCache() {}
+  /**
+   * Reads the stored rows of a few recently written keys, so that their blocks are cached.
+   *
+   * @param shouldLoadRows whether to cache the following rows of their partitions too, which stay
+   *     only for seconds unless they are read
+   */
+  default void warmCache(boolean shouldLoadRows) {}
 
   /**
    * Copies a prefix of the writes that includes all earlier ones into the new {@code directory}, as

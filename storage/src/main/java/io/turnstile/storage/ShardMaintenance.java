@@ -19,12 +19,18 @@ final class ShardMaintenance {
   private static final Logger logger = LoggerFactory.getLogger(ShardMaintenance.class);
   private static final Duration FLUSH_CHECK_INTERVAL = Duration.ofSeconds(1);
 
+  /** The steps of a serving node that warm its cache, until its clients' reads maintain that. */
+  private static final int WARMING_STEP_COUNT = 20;
+
   private final FileContext context;
   private final EventLoop eventLoop;
   private final Applier applier;
   private final ChangeLog changeLog;
   private final Scrubber scrubber;
   private volatile long diskBytes;
+
+  /** Owned by the scrub's task. */
+  private long servingStepCount;
 
   ShardMaintenance(
       FileContext context,
@@ -40,7 +46,7 @@ final class ShardMaintenance {
   }
 
   /**
-   * Until the node serves, the scrub waits, and its thread warms the cache instead.
+   * The scrub waits until the node serves. Its thread warms the cache until shortly after that.
    *
    * @param isSource whether another node may be copying a shard; it is called on a worker
    */
@@ -57,10 +63,12 @@ final class ShardMaintenance {
         "store-scrub",
         Scrubber.STEP_INTERVAL,
         () -> {
-          if (isServing.getAsBoolean()) {
+          servingStepCount = isServing.getAsBoolean() ? servingStepCount + 1 : 0;
+          if (servingStepCount <= WARMING_STEP_COUNT) {
+            applier.getShards().forEach(shard -> warmCache(shard, servingStepCount > 0));
+          }
+          if (servingStepCount > 0) {
             scrubber.runStep(applier.getShards(), diskBytes, isSource.getAsBoolean());
-          } else {
-            applier.getShards().forEach(ShardMaintenance::warmCache);
           }
         });
   }
@@ -81,9 +89,9 @@ final class ShardMaintenance {
   }
 
   /** Its reads are optional, so a damaged block must not close what can be the only copy. */
-  private static void warmCache(Shard shard) {
+  private static void warmCache(Shard shard, boolean shouldLoadRows) {
     try {
-      shard.getEngine().warmCache();
+      shard.getEngine().warmCache(shouldLoadRows);
     } catch (ShardException e) {
       logger.debug("The cache of shardIndex={} was not warmed", shard.getIndex(), e);
     }

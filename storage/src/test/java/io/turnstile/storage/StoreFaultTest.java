@@ -53,6 +53,19 @@ final class StoreFaultTest {
   }
 
   @Test
+  void continuesToWarmTheCacheOnceItServes() {
+    var warmedShards = ConcurrentHashMap.<Path>newKeySet();
+    source.faults.setHook(
+        (path, method) -> {
+          if (method.equals("warmCache")) {
+            warmedShards.add(path);
+          }
+        });
+
+    waitUntil(() -> warmedShards.size() == SHARD_COUNT);
+  }
+
+  @Test
   void syncsTheLogBeforeAShardBecomesDurable() {
     for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
       history.addCommit(List.of());

@@ -1,7 +1,6 @@
 package io.turnstile.storage.buffer;
 
 import io.turnstile.storage.ReferenceCount;
-import io.turnstile.storage.ShardEngine;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -18,7 +17,7 @@ final class BaseSnapshot {
   private static final int CACHE_SLOT_COUNT = 256;
   private static final int MAX_CACHED_ROW_BYTES = 4096;
 
-  private final ShardEngine.Snapshot snapshot;
+  private final CachedSnapshot snapshot;
   private final KeyGaps gaps;
 
   /**
@@ -32,7 +31,7 @@ final class BaseSnapshot {
   private final ReferenceCount references;
 
   /** {@code executor} closes the snapshot, because that waits for a mutex that compactions take. */
-  BaseSnapshot(ShardEngine.Snapshot snapshot, KeyGaps gaps, Executor executor) {
+  BaseSnapshot(CachedSnapshot snapshot, KeyGaps gaps, Executor executor) {
     this.snapshot = snapshot;
     this.gaps = gaps;
     references =
@@ -62,7 +61,7 @@ final class BaseSnapshot {
     return value;
   }
 
-  ShardEngine.Snapshot getSnapshot() {
+  CachedSnapshot getSnapshot() {
     return snapshot;
   }
 

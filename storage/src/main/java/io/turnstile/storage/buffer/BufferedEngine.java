@@ -163,7 +163,7 @@ final class BufferedEngine implements ShardEngine {
   }
 
   @Override
-  public void warmCache() {
+  public void warmCache(boolean shouldLoadRows) {
     Layers retained;
     synchronized (this) {
       database.checkOpen();
@@ -171,9 +171,8 @@ final class BufferedEngine implements ShardEngine {
       retained.base().getReferences().retain();
     }
     try {
-      for (byte[] key : retained.active().sampleKeys(WARMED_KEY_COUNT)) {
-        var _ = retained.base().getSnapshot().get(key);
-      }
+      List<byte[]> keys = retained.active().sampleKeys(WARMED_KEY_COUNT);
+      retained.base().getSnapshot().warmCache(keys, shouldLoadRows);
     } finally {
       retained.base().getReferences().release();
     }

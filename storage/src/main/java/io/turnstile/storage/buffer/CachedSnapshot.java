@@ -5,6 +5,7 @@ import io.turnstile.log.KeyRange;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ShardEngine;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ final class CachedSnapshot implements ShardEngine.Snapshot {
   private static final int GROUP_KEY_COUNT = 32;
 
   /** A group of such rows fits in a page. */
-  private static final int MAX_GROUP_VALUE_BYTES = 200;
+  static final int MAX_GROUP_VALUE_BYTES = 200;
 
   /** A long scan adds no page after this many, or repeated table scans would fill the cache. */
   private static final int MAX_SCAN_PAGE_COUNT = 4;
@@ -62,6 +63,15 @@ final class CachedSnapshot implements ShardEngine.Snapshot {
   @Override
   public void close() {
     snapshot.close();
+  }
+
+  /** See {@link ShardEngine#warmCache}. */
+  void warmCache(List<byte[]> keys, boolean shouldLoadRows) {
+    if (shouldLoadRows) {
+      new RowPageLoader(snapshot, cache, version).loadPages(keys);
+    } else {
+      keys.forEach(this::get);
+    }
   }
 
   private void countGroupMiss(byte[] key) {

@@ -27,6 +27,10 @@ final class RowPage {
       return true;
     }
 
+    int getSizeBytes() {
+      return sizeBytes;
+    }
+
     RowPage build(KeyRange range, long firstVersion) {
       return new RowPage(
           range, firstVersion, Arrays.copyOf(records, sizeBytes), Arrays.copyOf(offsets, rowCount));
@@ -51,7 +55,7 @@ final class RowPage {
   }
 
   /** Bounds what a drain copies for one changed row, and what each read checks. */
-  private static final int MAX_RECORD_BYTES = 8 << 10;
+  static final int MAX_RECORD_BYTES = 8 << 10;
 
   /** The objects of a page and of its entry in the cache. */
   private static final int OVERHEAD_BYTES = 192;

@@ -70,6 +70,11 @@ final class RowPageCache {
     return version;
   }
 
+  /** Returns whether a page can be added without causing others to expire. */
+  boolean hasUnusedSpace() {
+    return !budget.isNearlyFull();
+  }
+
   /** Returns the page that has the range around {@code key} as of {@code snapshotVersion}. */
   @Nullable RowPage findPage(byte[] key, long snapshotVersion) {
     Map.Entry<byte[], RowPage> entry = pages.floorEntry(key);

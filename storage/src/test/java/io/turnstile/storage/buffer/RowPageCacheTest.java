@@ -74,7 +74,7 @@ final class RowPageCacheTest {
     public void close() {}
   }
 
-  private record Version(ShardEngine.Snapshot cached, ShardEngine.Snapshot expected) {}
+  private record Version(CachedSnapshot cached, ShardEngine.Snapshot expected) {}
 
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
   private final AtomicLong usedBytes = new AtomicLong();
@@ -176,6 +176,29 @@ final class RowPageCacheTest {
   }
 
   @Test
+  void loadsTheRestOfAPartitionInOneScan() {
+    putRows(0, 2000, 1);
+    readRepeatedly(createSnapshot(), createRange(600, 650));
+    baseReadCount = 0;
+
+    createSnapshot().warmCache(List.of(createKey(900), createKey(10)), /* shouldLoadRows= */ true);
+
+    assertThat(readRows(createSnapshot(), createRange(10, 3000), 3000, true)).hasSize(1990);
+    assertThat(baseReadCount).as("one lookup and one scan").isEqualTo(2);
+  }
+
+  @Test
+  void loadsNoRowsForAnInsertedKeyOrIntoANearlyFullCache() {
+    putRows(1, 100, 1);
+    createSnapshot().warmCache(List.of(createKey(0)), /* shouldLoadRows= */ true);
+    assertThat(usedBytes).hasValue(0);
+
+    usedBytes.set(BUDGET_BYTES - 1);
+    createSnapshot().warmCache(List.of(createKey(1)), /* shouldLoadRows= */ true);
+    assertThat(usedBytes).hasValue(BUDGET_BYTES - 1);
+  }
+
+  @Test
   void dropsPagesThatAreWrittenOrExpireInAFullCache() {
     putRows(0, 100, 1);
     readRepeatedly(createSnapshot(), createRange(10, 60));
@@ -221,6 +244,9 @@ final class RowPageCacheTest {
 
   private static void compareRandomRead(Version version, Random random) {
     int start = random.nextInt(KEY_COUNT / 10) * (random.nextInt(4) == 0 ? 9 : 10);
+    if (random.nextInt(50) == 0) {
+      version.cached().warmCache(List.of(createKey(start)), /* shouldLoadRows= */ true);
+    }
     if (random.nextBoolean()) {
       byte[] key = createKey(start + random.nextInt(10));
       assertThat(version.cached().get(key)).isEqualTo(version.expected().get(key));
@@ -258,7 +284,7 @@ final class RowPageCacheTest {
     usedBytes.addAndGet(-BUDGET_BYTES);
   }
 
-  private ShardEngine.Snapshot createSnapshot() {
+  private CachedSnapshot createSnapshot() {
     return new CachedSnapshot(new MapSnapshot(), cache);
   }
 
@@ -289,6 +315,6 @@ final class RowPageCacheTest {
   }
 
   private static byte[] createKey(int index) {
-    return new byte[] {0x15, 16, 0x16, (byte) (index >> 8), (byte) index};
+    return new byte[] {0x15, 16, 0x15, 1, 0x16, (byte) (index >> 8), (byte) index};
   }
 }

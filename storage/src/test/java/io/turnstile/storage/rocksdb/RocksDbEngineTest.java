@@ -423,7 +423,7 @@ final class RocksDbEngineTest {
       engine.write(
           List.of(new Mutation(Mutation.Kind.DELETE, rows.get(5).key(), new byte[0])),
           encodeState(2));
-      engine.warmCache();
+      engine.warmCache(/* shouldLoadRows= */ false);
       // Only a cached block can still be read.
       Path table = directory.resolve("shard").resolve(Collections.max(engine.listTableFiles()));
       try (DiskFile file = new SystemDisk().openForWriting(table)) {
