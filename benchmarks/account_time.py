@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """Prints where the time of one run of `bench cluster` went.
 
-Usage: account_time.py DIRECTORY...
+Usage: account_time.py [--time-series] DIRECTORY...
 
 The directories are those of the machines, in the order of --index. Each has samples.jsonl.gz from
-sample_node.py, and the first also has the benchmark's output as out.txt.
+sample_node.py, and the first also has the benchmark's output as out.txt. With --time-series, it
+prints the input of plot_join.py instead.
 """
 
 import gzip
@@ -84,14 +85,46 @@ def print_machines(title, machines):
     )  # fmt: skip
 
 
+def read_received_bytes(directory, time):
+    """Returns what the busiest network interface received in one second."""
+    rates = read_rates(directory, time, time + 1)["machine"]
+    return max((rate for name, rate in rates.items() if name.endswith("_rx_bytes")), default=0)
+
+
+def print_time_series(report, joiner_directories):
+    """Prints each second of the sale. A joiner's progress is its share of the bytes received."""
+    start_time, end_time = report["windows"]["during"]["range"].values()
+    serve_seconds = report["joins"]["joinerSeconds"]
+    received_bytes = [
+        [
+            read_received_bytes(path, start_time + second)
+            for second in range(math.ceil(seconds))
+        ]
+        for path, seconds in zip(joiner_directories, serve_seconds)
+    ]
+    for time, latency in sorted((int(time), x) for time, x in report["seconds"].items()):
+        second = time - start_time
+        if time < report["windows"]["after"]["range"]["endSecond"]:
+            sample = {
+                "second": second,
+                "window": "DURING" if start_time <= time < end_time else "OTHER",
+                "load": {"writeLatency": latency, "writesPerSecond": latency["count"]},
+                "joinerFractions": [sum(x[: max(0, second)]) / sum(x) for x in received_bytes],
+            }
+            print(json.dumps(sample))
+
+
 def main():
-    if len(sys.argv) < 2:
+    directories = [argument for argument in sys.argv[1:] if argument != "--time-series"]
+    if not directories:
         sys.exit(__doc__)
-    directories = sys.argv[1:]
     report = json.loads(Path(directories[0], "out.txt").read_text().splitlines()[-1])
     joins = report["joins"]
     seconds = joins["joinerSeconds"]
     node_count = len(directories) - len(seconds)
+    if "--time-series" in sys.argv:
+        print_time_series(report, directories[node_count:])
+        return
     start_time = report["windows"]["during"]["range"]["startSecond"]
     bulk_seconds = find_quantile(seconds, 0.9)
     print(
