@@ -167,14 +167,15 @@ final class ShardOptions {
   }
 
   /**
-   * Shards flush at the same interval, so equal triggers would make all of them compact at once.
-   * A shard's trigger is the same on all nodes, so a copy is not due where its source was not.
+   * Shards flush at the same interval, so equal triggers would make all of them compact at once. A
+   * shard's trigger is the same on all nodes, so a copy is not due where its source was not.
    */
   private static int chooseTrigger(Path directory, Family family, boolean isSmall) {
     return isSmall
         ? BUSY_FILE_COUNT
         : TRIGGER_FILE_COUNT
-            + Math.floorMod(String.valueOf(directory.getFileName()).hashCode() + family.ordinal(), 3)
+            + Math.floorMod(
+                String.valueOf(directory.getFileName()).hashCode() + family.ordinal(), 3)
             - 1;
   }
 
