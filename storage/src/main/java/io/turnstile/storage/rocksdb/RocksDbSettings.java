@@ -122,7 +122,9 @@ final class RocksDbSettings implements AutoCloseable {
     cache = new LRUCache(memoryBytes, partCountBits, false, 0.5);
     admission = new CacheAdmission(cache, memoryBytes);
     writeBufferManager = new WriteBufferManager(memoryBytes / 2, cache);
-    pacer = new CompactionPacer(Math.min(16 * sizes.memtableBytes(), MAX_PACER_DOUBLING_BYTES));
+    pacer =
+        new CompactionPacer(
+            Math.min(16 * sizes.memtableBytes(), MAX_PACER_DOUBLING_BYTES), System::nanoTime);
     databaseOptions =
         new DBOptions()
             .setCreateMissingColumnFamilies(true)

@@ -77,7 +77,7 @@ final class ClockStepTest {
     public static void main(String[] arguments) throws RocksDBException {
       RocksDB.loadLibrary();
       var random = new Random(1);
-      try (var pacer = new CompactionPacer(1 << 30);
+      try (var pacer = new CompactionPacer(1 << 30, System::nanoTime);
           var options = new Options();
           var flushOptions = new FlushOptions();
           RocksDB database =

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -301,9 +302,31 @@ final class CompactionTest {
   }
 
   @Test
+  void countsTheBacklogOfAWaitGradually() {
+    long minRate = CompactionPacer.MIN_BYTES_PER_SECOND;
+    var nowNanos = new AtomicLong();
+    Path shard = Path.of("a");
+    try (var pacer = new CompactionPacer(1000, nowNanos::get)) {
+      pacer.setBacklog(shard, new CompactionPacer.Backlog(2000, 0, /* canWait= */ true));
+      pacer.setBacklog(shard, new CompactionPacer.Backlog(2000, 0));
+      assertThat(pacer.getLimiter().getBytesPerSecond()).isEqualTo(minRate);
+      pacer.setBacklog(shard, new CompactionPacer.Backlog(5000, 0));
+      assertThat(pacer.getLimiter().getBytesPerSecond()).isEqualTo(8 * minRate);
+      for (int factor : new int[] {2, 4, 4}) {
+        nowNanos.addAndGet(CompactionPacer.RAMP_DURATION.toNanos() / 2);
+        pacer.setBacklog(shard, new CompactionPacer.Backlog(2000, 0));
+        assertThat(pacer.getLimiter().getBytesPerSecond()).isEqualTo(factor * minRate);
+      }
+      pacer.setBacklog(shard, new CompactionPacer.Backlog(8000, 0, /* canWait= */ true));
+      pacer.setBacklog(shard, new CompactionPacer.Backlog(8000, 0));
+      assertThat(pacer.getLimiter().getBytesPerSecond()).isEqualTo(32 * minRate);
+    }
+  }
+
+  @Test
   void doublesTheRateWithTheBacklog() {
     long minRate = CompactionPacer.MIN_BYTES_PER_SECOND;
-    try (var pacer = new CompactionPacer(1000)) {
+    try (var pacer = new CompactionPacer(1000, () -> 0)) {
       pacer.setBacklog(Path.of("a"), new CompactionPacer.Backlog(1000, -4));
       pacer.setBacklog(Path.of("b"), new CompactionPacer.Backlog(1000, 1));
       assertThat(pacer.getLimiter().getBytesPerSecond()).isEqualTo(4 * minRate);
