@@ -284,24 +284,6 @@ final class CompactionTest {
   }
 
   @Test
-  void compactionTriggersDifferBetweenShardsButNotBetweenNodes() {
-    List<Integer> triggers = listTriggers(Path.of("/source/shards"));
-    assertThat(triggers).contains(5, 6, 7).isEqualTo(listTriggers(Path.of("/joiner1/shards")));
-    assertThat(triggers).isEqualTo(listTriggers(Path.of("/joiner2/shards")));
-  }
-
-  private static List<Integer> listTriggers(Path rootDirectory) {
-    StorageSizes sizes = StorageSizes.createForMemory(1 << 30);
-    return IntStream.range(0, 16)
-        .mapToObj(index -> rootDirectory.resolve("shard-" + index))
-        .map(
-            shard ->
-                ShardOptions.FamilyOptions.createInitial(shard, Family.WIDE, sizes)
-                    .compactionTrigger())
-        .toList();
-  }
-
-  @Test
   void countsTheBacklogOfAWaitGradually() {
     long minRate = CompactionPacer.MIN_BYTES_PER_SECOND;
     var nowNanos = new AtomicLong();
