@@ -482,6 +482,11 @@ public final class ShardedStore implements Store, AutoCloseable {
   }
 
   @Override
+  public void setCatchUpLimit(Optional<LogPosition> limit) {
+    eventLoop.execute(() -> applier.setCatchUpLimit(limit));
+  }
+
+  @Override
   public LogPosition getAppliedPosition() {
     return applier.getAppliedPosition();
   }
