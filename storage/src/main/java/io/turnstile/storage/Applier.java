@@ -43,9 +43,6 @@ final class Applier {
   private final TreeMap<Integer, Attachment> attachments = new TreeMap<>();
   private boolean isStalled;
 
-  /** See {@link Store#setCatchUpLimit}. */
-  private Optional<LogPosition> catchUpLimit = Optional.empty();
-
   /** The consecutive passes of all shards that have not reached the end of the log. */
   private int backlogPassCount;
 
@@ -81,7 +78,6 @@ final class Applier {
             eventLoop,
             environment.createWorkerPool("store-apply", tuning.applyThreadCount()),
             true,
-            _ -> true,
             this::finishHeadPass);
     catchUpGroup =
         new ApplyGroup(
@@ -90,7 +86,6 @@ final class Applier {
             eventLoop,
             environment.createWorkerPool("store-catch-up", tuning.applyThreadCount()),
             false,
-            this::shouldCatchUp,
             this::finishCatchUpPass);
     barriers = new BarrierTable(environment.getClock(), this::reportReadFailure);
   }
@@ -131,17 +126,9 @@ final class Applier {
   /** Completes when the shard has applied {@code position}, and fails if it is detached. */
   CompletableFuture<Shard> waitForShard(int shardIndex, LogPosition position) {
     Attachment attachment = attachments.get(shardIndex);
-    if (attachment == null) {
-      return CompletableFuture.failedFuture(createAbsentShardException(shardIndex));
-    }
-    CompletableFuture<Void> reached = attachment.waiters().waitUntilReached(position);
-    catchUpGroup.requestPass();
-    return reached.thenApply(_ -> attachment.shard());
-  }
-
-  void setCatchUpLimit(Optional<LogPosition> limit) {
-    catchUpLimit = limit;
-    catchUpGroup.requestPass();
+    return attachment == null
+        ? CompletableFuture.failedFuture(createAbsentShardException(shardIndex))
+        : attachment.waiters().waitUntilReached(position).thenApply(_ -> attachment.shard());
   }
 
   /** Applies what the log holds. Any thread may call it; calls are coalesced. */
@@ -216,12 +203,6 @@ final class Applier {
     barriers.releaseExpiredSnapshots();
     viewWaiters.removeCompleted();
     attachments.values().forEach(attachment -> attachment.waiters().removeCompleted());
-  }
-
-  private boolean shouldCatchUp(Shard shard) {
-    return catchUpLimit.map(shard.getPosition()::isBefore).orElse(true)
-        || isComplete(shards)
-        || attachments.values().stream().anyMatch(attachment -> !attachment.waiters().isEmpty());
   }
 
   private void finishHeadPass(ApplyPass pass) {

@@ -10,7 +10,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +25,6 @@ final class ApplyGroup {
   private final EventLoop eventLoop;
   private final Executor workers;
   private final boolean runsOnEventLoop;
-  private final Predicate<Shard> shouldAdvance;
   private final Consumer<ApplyPass> onPassFinished;
   private final List<Shard> shards = new ArrayList<>();
   private boolean isRunning;
@@ -39,7 +37,6 @@ final class ApplyGroup {
    * Creates an empty group.
    *
    * @param runsOnEventLoop whether small passes avoid the handoff to {@code workers}
-   * @param shouldAdvance a pass starts only if it holds for some shard
    * @param onPassFinished runs on the event loop, while no shard of this group is being written
    */
   ApplyGroup(
@@ -48,14 +45,12 @@ final class ApplyGroup {
       EventLoop eventLoop,
       Executor workers,
       boolean runsOnEventLoop,
-      Predicate<Shard> shouldAdvance,
       Consumer<ApplyPass> onPassFinished) {
     this.changeLog = changeLog;
     this.tuning = tuning;
     this.eventLoop = eventLoop;
     this.workers = workers;
     this.runsOnEventLoop = runsOnEventLoop;
-    this.shouldAdvance = shouldAdvance;
     this.onPassFinished = onPassFinished;
   }
 
@@ -74,7 +69,7 @@ final class ApplyGroup {
   /** Starts a pass, or another one after the running pass. */
   void requestPass() {
     isPassRequested = isRunning;
-    if (isRunning || shards.stream().noneMatch(shouldAdvance)) {
+    if (isRunning || shards.isEmpty()) {
       return;
     }
     isRunning = true;

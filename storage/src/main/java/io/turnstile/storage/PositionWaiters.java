@@ -41,10 +41,6 @@ final class PositionWaiters {
     reachedWaiters.forEach(waiter -> waiter.future().complete(null));
   }
 
-  synchronized boolean isEmpty() {
-    return waiters.isEmpty();
-  }
-
   /** Makes later calls wait for the next {@link #advanceTo}. */
   synchronized void reset() {
     reachedPosition = -1;

@@ -482,11 +482,6 @@ public final class ShardedStore implements Store, AutoCloseable {
   }
 
   @Override
-  public void setCatchUpLimit(Optional<LogPosition> limit) {
-    eventLoop.execute(() -> applier.setCatchUpLimit(limit));
-  }
-
-  @Override
   public LogPosition getAppliedPosition() {
     return applier.getAppliedPosition();
   }

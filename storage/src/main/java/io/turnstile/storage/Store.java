@@ -211,13 +211,6 @@ public interface Store {
    */
   CompletableFuture<Void> setServing(boolean isServing);
 
-  /**
-   * Lets the shards that are catching up pause near {@code limit}, from where a shard that is still
-   * being copied will need the log, so that one read of the log serves them all. It has no effect
-   * while all shards are open, or while a caller waits for a shard. See journal/catch-up.md.
-   */
-  void setCatchUpLimit(Optional<LogPosition> limit);
-
   /** Returns the applied watermark: the lowest shard cursor, or zero while a shard is absent. */
   LogPosition getAppliedPosition();
 

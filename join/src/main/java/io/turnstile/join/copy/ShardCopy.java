@@ -73,11 +73,7 @@ final class ShardCopy {
   /** A snapshot whose cursor the log does not reach in this time can be of a discarded history. */
   private static final Duration LOG_TIMEOUT = Duration.ofSeconds(30);
 
-  /** A longer pause of the other shards would leave too much to apply after the last download. */
-  private static final Duration MAX_CATCH_UP_PAUSE = Duration.ofSeconds(30);
-
   private final Services services;
-  private final long creationNanos;
   private final CopyContext context;
   private final TransferContext transfer;
   private final int shardIndex;
@@ -116,7 +112,6 @@ final class ShardCopy {
     this.onInstalled = onInstalled;
     context = services.context();
     transfer = context.transfer();
-    creationNanos = transfer.getNowNanos();
     oldFileBytes = services.localLimits().getOldFileBytes(shardIndex);
     availability = new SourceAvailability(transfer, services.sources(), shardIndex);
     steps = new StepRunner(transfer.loop(), _ -> false);
@@ -141,15 +136,6 @@ final class ShardCopy {
                   (_, failure) -> recordOpenResult(startNanos, failure), transfer.loop());
         },
         this::createSnapshot);
-  }
-
-  /** Returns the position at which the installed shards should wait for this one, if any. */
-  Optional<LogPosition> findCatchUpLimit() {
-    if (transfer.hasElapsed(MAX_CATCH_UP_PAUSE, creationNanos)) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        snapshot == null ? minimumPosition : snapshot.getManifest().cursor().position());
   }
 
   boolean lacksSource() {

@@ -3,7 +3,6 @@ package io.turnstile.join.copy;
 import io.turnstile.join.JoinProgress;
 import io.turnstile.join.StepRunner;
 import io.turnstile.log.Cursor;
-import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.runtime.Futures;
 import io.turnstile.snapshot.CopyContext;
@@ -80,7 +79,6 @@ public final class SnapshotCopier {
   private long lastCheckNanos;
   private long lastRetentionNanos;
   private int firstShardIndex;
-  private Optional<LogPosition> catchUpLimit = Optional.empty();
 
   /** Changes only while no copy runs. */
   private GroupId groupId = new GroupId("", 0);
@@ -275,7 +273,6 @@ public final class SnapshotCopier {
   }
 
   private void tick() {
-    updateCatchUpLimit();
     if (copies.isEmpty()) {
       isTicking = false;
       localLimits.clearWaitReasons();
@@ -296,17 +293,6 @@ public final class SnapshotCopier {
       listDownloadsBesideOldShards().stream().skip(1).forEach(ShardCopy::suspendDownload);
     }
     startQueuedCopies();
-  }
-
-  private void updateCatchUpLimit() {
-    Optional<LogPosition> limit =
-        copies.values().stream()
-            .flatMap(copy -> copy.findCatchUpLimit().stream())
-            .min(Comparator.naturalOrder());
-    if (!limit.equals(catchUpLimit)) {
-      catchUpLimit = limit;
-      context.store().setCatchUpLimit(limit);
-    }
   }
 
   /** The download with the fewest missing bytes comes first. */
