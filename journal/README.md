@@ -95,6 +95,7 @@ decision; [docs/](../docs/) describes the present. Entries on single bugs are in
 - [The bulk path: from file to file](bulk-path.md)
 - [A joiner's CPU](joiner-cpu.md)
 - [From process start to the first copied byte](process-start.md)
+- [A joiner's catch-up, and its fixed costs](catch-up.md)
 - [Warming a joiner](warm-up.md)
 - [The cost of compilation](compiler-cost.md)
 - [Thread priorities across processes](thread-priorities.md)

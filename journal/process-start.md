@@ -83,6 +83,9 @@ Two joiners with `--memory 8GiB` ran side by side, and each then got 3,333 seat 
 These pages were not new to the host, which makes them ten times cheaper than on a fresh machine. The resident size was 1.2 GiB instead of 3.1, and only the first collection had system time.
 A young generation that grows still faults its new regions in, once.
 
+On the reference set-up, two runs gave half of the joiners the old rule. In their first four seconds the others served 7,000 seat maps instead of 6,200, and 7,400 instead of 5,600.
+The prefaulter takes 1.0 CPU second during a join, mostly for pages that the collector and apply had faulted in themselves before.
+
 ## Who reads `--memory`
 
 The heap size must be known before the JVM starts. The launcher used to find it with `sed`, a second parser that knew

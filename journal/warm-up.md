@@ -149,7 +149,7 @@ empty. With the changes below, logins and planning were 2% each, and the process
 |---|---|
 | `turnstile prepare` also runs seat maps in a closed loop | Its sale had about a hundred reads, too few for a profile of the read path. |
 | Each round of the warm-up reads 400 rows in two ranges | 100 rounds take the methods for each row past C2's 32,768 calls, while C2 has idle priority. |
-| The prefaulter pauses for 100 ms instead of 5 once the node has clients | At nice 16 it still took 6 to 10% of the machine, beside waiting statements. **Its effect on latency is not measured.** A heap of 2.8 GiB then takes 77 s instead of 12, and collections can fault for that long. **Removed** (it is `9bfc2dfa`): in two runs on separate machines the existing nodes were still faulting in their heaps during the joins, and two of them fell seconds behind the sale, though their hosts were busy too. **The removal may have been wrong for joiners:** 14 of 20 reached capacity in both of those runs, and 6 and 7 in the two runs after it. Pausing only on a new replica, on half of the joiners of one run, would decide it. |
+| The prefaulter pauses for 100 ms instead of 5 once the node has clients | At nice 16 it still took 6 to 10% of the machine, beside waiting statements. **Its effect on latency is not measured.** A heap of 2.8 GiB then takes 77 s instead of 12, and collections can fault for that long. **Removed** (it is `9bfc2dfa`): in two runs on separate machines the existing nodes were still faulting in their heaps during the joins, and two of them fell seconds behind the sale, though their hosts were busy too. **The removal may have been wrong for joiners:** 14 of 20 reached capacity in both of those runs, and 6 and 7 in the two runs after it. It now [follows the old generation](process-start.md#only-the-pages-that-promotion-needs) instead. |
 
 Three joiners ran side by side on twelve busy cores, with TLS and an AOT cache. Each then got 2,500 seat maps and 440 writes a second from a warm generator. Their heaps were too small to be prefaulted.
 The first two waves read 500 rows a round, and the first lost C2's time. Two more waves are omitted: the machine was saturated, and no variant sustained the rate.
@@ -165,4 +165,31 @@ Statements and C2 together take 16 to 18% less in the first 3 s, of which the tr
 
 A fifth wave with `--memory 8GiB` gave 3.75 and 2.13 s for statements and C2 before, and 3.42 and 1.16 after. It says nothing about the prefaulter, which had finished before the load.
 
-Not tried: filling row pages from the tail's keys, a cache miss without two exceptions (2% of the first seconds), and finding why the readers' JVM is busy again after its own warm-up.
+Not tried: a cache miss without two exceptions (2% of the first seconds), and finding why the readers' JVM is busy again after its own warm-up.
+
+## Loading row pages
+
+A seat map cost a new replica 650 to 800 us in its first second and 330 later, against 240 on an old node. I had blamed the compilers. A profile of the first 6,000 reads, less one of 6,000 later ones, put **half of the excess in RocksDB**.
+The sale has 19,200 sections, and each missed the [row pages](row-pages.md) twice, at about 220 us for the iterator, the seeks in all sorted runs, and often a block that the sampled lookups had not loaded.
+One long scan reads all 960,000 seats in 0.7 CPU seconds, a tenth of that for each row.
+
+| Option | Verdict |
+|---|---|
+| A lower priority for C2 and compaction once there are clients | 8,900 seat maps in the first 4 s instead of 9,200, on half of the joiners of one run. Half a core was idle anyway. |
+| Admit a range at its first miss | Not built. It saves at most half of the misses, and would make pages of every writer's scans. |
+| Seek instead of looking up the sampled keys | Not built. It loads the blocks of all sorted runs, which by the profile are under half of the misses' cost. |
+| Load pages throughout the copy | Not built. A drain drops a changed page that nobody has read, so a long join would load them again every few seconds. |
+| **For the first 20 s of serving, load the rest of the partition of each sampled key that updates a small row** | Chosen. It runs once a second at nice 16, and stops at a loaded page, after 3 MiB in a shard, or when the cache is seven eighths full. |
+
+Two joiners with `--memory 8GiB` ran side by side on a busy machine, and each got 1,500 seat maps a second. CPU ms of their statements, and of RocksDB's scans within those:
+
+| Pair | First 4 s: off | On | Seconds 20 to 24: off | On |
+|---|---|---|---|---|
+| 1 | 2,985 (999) | 1,566 (48) | 1,609 (384) | 1,162 (5) |
+| 2 | 3,088 (1,164) | 1,762 (117) | 1,482 (324) | 1,082 (3) |
+| 3 | 2,517 (899) | 1,353 (60) | 1,295 (292) | 968 (11) |
+
+On the reference set-up, ten joiners with it served **10,300 seat maps in their first four seconds, against 9,300** for the other ten, on 0.78 instead of 1.15 cores. That is one run, and only 1 of its 20 joiners reached capacity:
+the read index and apply took 10 ms on those machines, and 64 readers then hardly exceed the offered rate.
+
+With `--memory 1GiB` the pages hold about a fifth of the seats, and the one complete pair showed no gain: 1,346 ms against 1,267, on a saturated machine. Tables that are only read, and keys of a single column, are not loaded. `shop` was not measured.
