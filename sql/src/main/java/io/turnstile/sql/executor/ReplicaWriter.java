@@ -35,7 +35,7 @@ public final class ReplicaWriter implements AutoCloseable {
   /** The field of a large value that an update has not changed. */
   public static final Object UNCHANGED = new Object();
 
-  /** The values of fields by their columns, with {@link #UNCHANGED} in all other columns. */
+  /** The values of fields by their columns, with {@link #UNCHANGED} in other stored columns. */
   public static final class ParsedRow {
     private final @Nullable Object[] values;
 
@@ -53,6 +53,10 @@ public final class ReplicaWriter implements AutoCloseable {
   private final TableWriter writer;
   private final Frame frame;
   private final int columnCount;
+
+  /** Has a null in each column that rows do not store, and {@link #UNCHANGED} in the others. */
+  private final @Nullable Object[] unchangedRow;
+
   private final int[] columnIndexes;
   private final SqlType[] types;
   private final int[] typeModifiers;
@@ -77,6 +81,10 @@ public final class ReplicaWriter implements AutoCloseable {
     var planner = new TablePlanner(new Catalog(transaction));
     List<Integer> suppliedIndexes = table.getColumnIndexes(columnNames);
     columnCount = table.columns().size();
+    unchangedRow = new Object[columnCount];
+    for (int i = 0; i < columnCount; i++) {
+      unchangedRow[i] = table.columns().get(i).isStored() ? UNCHANGED : null;
+    }
     columnIndexes = suppliedIndexes.stream().mapToInt(Integer::intValue).toArray();
     types =
         suppliedIndexes.stream().map(i -> table.columns().get(i).getType()).toArray(SqlType[]::new);
@@ -120,7 +128,7 @@ public final class ReplicaWriter implements AutoCloseable {
   }
 
   public ParsedRow parseRow(@Nullable Object[] fields) {
-    @Nullable Object[] values = createUnchangedRow();
+    @Nullable Object[] values = unchangedRow.clone();
     for (int i = 0; i < fields.length; i++) {
       parseField(fields, i, values);
     }
@@ -130,7 +138,7 @@ public final class ReplicaWriter implements AutoCloseable {
 
   /** Parses only the fields that identify an old row. */
   public ParsedRow parseKey(@Nullable Object[] fields) {
-    @Nullable Object[] values = createUnchangedRow();
+    @Nullable Object[] values = unchangedRow.clone();
     for (int fieldIndex : keyFieldIndexes) {
       parseField(fields, fieldIndex, values);
       if (UNCHANGED.equals(fields[fieldIndex])) {
@@ -211,12 +219,6 @@ public final class ReplicaWriter implements AutoCloseable {
       writer.deleteRow(frame, old.key, old.values);
     }
     return old != null;
-  }
-
-  private @Nullable Object[] createUnchangedRow() {
-    @Nullable Object[] values = new Object[columnCount];
-    Arrays.fill(values, UNCHANGED);
-    return values;
   }
 
   private static void copyChangedValues(ParsedRow source, @Nullable Object[] row) {
