@@ -3,6 +3,7 @@ package io.turnstile.storage.rocksdb;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Consecutive entries of a scan in one array. One thread appends them, and then one reads them. */
 final class EntryBatch {
@@ -24,8 +25,12 @@ final class EntryBatch {
   private int unpackedLength;
   private int keyIndex;
 
-  EntryBatch(int capacityBytes) {
-    entries = new byte[capacityBytes];
+  /** Takes over the array of {@code consumed}, if that has {@code capacityBytes}. */
+  EntryBatch(int capacityBytes, @Nullable EntryBatch consumed) {
+    entries =
+        consumed != null && consumed.entries.length == capacityBytes
+            ? consumed.entries
+            : new byte[capacityBytes];
     lengths = ByteBuffer.wrap(entries).order(ByteOrder.nativeOrder());
   }
 

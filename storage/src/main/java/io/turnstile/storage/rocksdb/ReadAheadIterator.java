@@ -70,14 +70,15 @@ final class ReadAheadIterator implements KeyValueIterator {
     if (nextBatch == null && ++directEntryCount > DIRECT_ENTRY_COUNT) {
       directEntryCount = 0;
       hasPermit = hasPermit || resources.permits().tryAcquire();
-      nextBatch = hasPermit ? createBatchTask() : null;
+      nextBatch = hasPermit ? createBatchTask(null) : null;
     }
     if (nextBatch != null) {
+      EntryBatch consumed = batch;
       batch = awaitBatch(nextBatch);
       nextBatch = null;
       if (batch.advance()) {
         key = batch.getKey();
-        startNextBatch();
+        startNextBatch(consumed);
         return true;
       }
     }
@@ -113,9 +114,9 @@ final class ReadAheadIterator implements KeyValueIterator {
     }
   }
 
-  private void startNextBatch() {
+  private void startNextBatch(@Nullable EntryBatch consumed) {
     if (!input.isExhausted()) {
-      nextBatch = createBatchTask();
+      nextBatch = createBatchTask(consumed);
       if (batchBytes > MIN_BACKGROUND_BATCH_BYTES) {
         resources.executor().execute(nextBatch);
       }
@@ -123,10 +124,10 @@ final class ReadAheadIterator implements KeyValueIterator {
   }
 
   /** Batches double, so a scan that stops early has read only a small multiple of its entries. */
-  private FutureTask<EntryBatch> createBatchTask() {
+  private FutureTask<EntryBatch> createBatchTask(@Nullable EntryBatch consumed) {
     int capacityBytes = batchBytes;
     batchBytes = Math.min(2 * batchBytes, resources.maxBatchBytes());
-    return new FutureTask<>(() -> input.readBatch(capacityBytes));
+    return new FutureTask<>(() -> input.readBatch(new EntryBatch(capacityBytes, consumed)));
   }
 
   /** Runs {@code task} on this thread unless another has started it. */

@@ -116,10 +116,10 @@ final class RocksDbIterator implements KeyValueIterator {
   }
 
   /**
-   * Returns the next entries; none at the end, or if the next one exceeds {@code capacityBytes}.
+   * Fills the empty {@code batch} with the next entries; with none at the end, or if the next one
+   * exceeds it.
    */
-  synchronized EntryBatch readBatch(int capacityBytes) {
-    var batch = new EntryBatch(capacityBytes);
+  synchronized EntryBatch readBatch(EntryBatch batch) {
     guard.run(
         () -> {
           while (!isExhausted && moveToNextEntry()) {
