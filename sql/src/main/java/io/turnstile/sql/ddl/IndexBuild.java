@@ -56,6 +56,7 @@ final class IndexBuild {
   private final Declaration declaration;
   private final PendingIndex change;
   private final TemporaryFiles temporaryFiles;
+  private final ScanThrottle throttle = new ScanThrottle(ParallelScan.getBackgroundThreadCount());
   private final BatchSize chunkSize = new BatchSize(4 * CHUNK_ENTRY_COUNT);
 
   /** The entries below it are committed. Only the thread of {@link #writeEntries} changes it. */
@@ -91,13 +92,15 @@ final class IndexBuild {
       new ParallelScan(
               steps,
               threadCount,
-              range -> steps.runStep(editor -> scanRows(editor, range, firstKey, sorter)))
+              range ->
+                  throttle.runBatch(
+                      () -> steps.runStep(editor -> scanRows(editor, range, firstKey, sorter))))
           .scanRange(declaration.primaryIndex().getKeyRange());
       try (ExecutorService executor = ParallelScan.createExecutor(threadCount + 1)) {
         writeChunks(
             sorter.sortEntries(executor, steps::checkInterruption),
             executor,
-            Math.min(threadCount + 1, MAX_CONCURRENT_CHUNK_COUNT));
+            Math.min(throttle.limitThreadCount(threadCount) + 1, MAX_CONCURRENT_CHUNK_COUNT));
       }
     }
   }
@@ -105,6 +108,7 @@ final class IndexBuild {
   /** Adds the entries from {@code firstKey} on of one batch, and returns the next row's key. */
   private byte[] scanRows(
       SchemaEditor editor, KeyRange range, byte[] firstKey, EntrySorter sorter) {
+    throttle.recordPosition(editor.getTransaction().getSnapshotPosition(), System.nanoTime());
     TableDefinition table = declaration.getTable(editor);
     IndexDefinition definition = change.findIndex(table).orElseThrow();
     var planner = new TablePlanner(editor.getCatalog());

@@ -302,7 +302,8 @@ public final class IndexBuildService implements AutoCloseable {
     LOGGER.info("{} of index={} of table={}", action, index.name(), declaration.tableName());
     // Nobody waits for the upgrade of an index that queries can use.
     boolean isUrgent = !index.isPublished() || index.layout() == IndexLayout.STALE;
-    build.writeEntries(Math.ceilDiv(ParallelScan.getThreadCount(), isUrgent ? 1 : 4));
+    build.writeEntries(
+        isUrgent ? ParallelScan.getThreadCount() : ParallelScan.getBackgroundThreadCount());
     steps.runStep(
         editor -> {
           change.publishChange(editor, declaration.getTable(editor));

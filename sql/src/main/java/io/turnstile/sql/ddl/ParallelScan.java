@@ -48,6 +48,10 @@ final class ParallelScan {
     return Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_THREAD_COUNT);
   }
 
+  static int getBackgroundThreadCount() {
+    return Math.ceilDiv(getThreadCount(), 4);
+  }
+
   /** Virtual threads would occupy the carriers that sequences and advisory locks need. */
   static ExecutorService createExecutor(int threadCount) {
     return Executors.newFixedThreadPool(
