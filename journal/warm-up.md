@@ -191,5 +191,6 @@ Two joiners with `--memory 8GiB` ran side by side on a busy machine, and each go
 
 On the reference set-up, ten joiners with it served **10,300 seat maps in their first four seconds, against 9,300** for the other ten, on 0.78 instead of 1.15 cores. That is one run, and only 1 of its 20 joiners reached capacity:
 the read index and apply took 10 ms on those machines, and 64 readers then hardly exceed the offered rate.
+A typical joiner loaded for 2 s, with 1.0 CPU second, and then took 0.1 cores to replace dropped pages. The slowest one gave the loader only 0.2 cores, and was still loading when its readers began.
 
 With `--memory 1GiB` the pages hold about a fifth of the seats, and the one complete pair showed no gain: 1,346 ms against 1,267, on a saturated machine. Tables that are only read, and keys of a single column, are not loaded. `shop` was not measured.

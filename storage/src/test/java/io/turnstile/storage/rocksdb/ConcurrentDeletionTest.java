@@ -1,12 +1,13 @@
 package io.turnstile.storage.rocksdb;
 
-import static io.turnstile.storage.rocksdb.ColumnFamilyTest.createKey;
 import static io.turnstile.storage.rocksdb.ColumnFamilyTest.createPut;
 import static io.turnstile.storage.rocksdb.ColumnFamilyTest.createRangeDeletion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.Mutation;
+import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ShardEngine;
 import io.turnstile.storage.ShardException;
@@ -32,7 +33,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Readers, the writer and the background drain race for range deletions while writes fail. */
+/** Readers, the page loader, the writer and the drain race for range deletions as writes fail. */
 final class ConcurrentDeletionTest {
   private static final int TABLE_ID = 20;
   private static final int KEY_COUNT = 300;
@@ -60,6 +61,13 @@ final class ConcurrentDeletionTest {
         var random = new Random(index);
         readers.add(executor.submit(() -> checkVersions(random)));
       }
+      readers.add(
+          executor.submit(
+              () -> {
+                while (!isWriterDone) {
+                  engine.warmCache(/* shouldLoadRows= */ true);
+                }
+              }));
       NavigableMap<byte[], byte[]> rows;
       try {
         rows = writeRows(engine);
@@ -112,7 +120,7 @@ final class ConcurrentDeletionTest {
       }
       try (ShardEngine.Snapshot snapshot = version.snapshot) {
         for (int count = random.nextInt(10); count >= 0; count--) {
-          byte[] key = createKey(TABLE_ID, random.nextInt(KEY_COUNT));
+          byte[] key = createKey(random.nextInt(KEY_COUNT));
           runUntilSuccess(() -> assertThat(snapshot.get(key)).isEqualTo(version.rows.get(key)));
           runUntilSuccess(() -> checkRange(version, chooseRange(random), random.nextBoolean()));
         }
@@ -160,14 +168,24 @@ final class ConcurrentDeletionTest {
       return createRangeDeletion(chooseRange(random));
     }
     return percentile < 30
-        ? new Mutation(Mutation.Kind.DELETE, createKey(TABLE_ID, keyIndex), new byte[0])
-        : createPut(TABLE_ID, keyIndex, random.nextInt(400), random);
+        ? new Mutation(Mutation.Kind.DELETE, createKey(keyIndex), new byte[0])
+        : new Mutation(
+            Mutation.Kind.PUT,
+            createKey(keyIndex),
+            createPut(TABLE_ID, keyIndex, random.nextInt(400), random).value());
+  }
+
+  /** All keys share a partition, because the page loader skips one with a single row. */
+  private static byte[] createKey(int index) {
+    BinaryWriter key = KeyLayout.startKey(TABLE_ID);
+    KeyLayout.writeInteger(key, 1);
+    KeyLayout.writeInteger(key, index);
+    return key.toByteArray();
   }
 
   private static KeyRange chooseRange(Random random) {
     int start = random.nextInt(KEY_COUNT);
-    return new KeyRange(
-        createKey(TABLE_ID, start), createKey(TABLE_ID, start + random.nextInt(60)));
+    return new KeyRange(createKey(start), createKey(start + random.nextInt(60)));
   }
 
   private static void checkRange(Version version, KeyRange range, boolean isReverse) {
