@@ -117,6 +117,14 @@ final class ArchiveTest {
     var mistake = NodeClient.JSON.readTree(runCommand(dump).assertSuccess());
     assertThat(mistake.get("tables").propertyNames()).containsExactly("payments");
     assertThat(mistake.at("/tables/payments/deleted").asInt()).isEqualTo(deletedIds.size());
+    // The log of earlier releases is always counted in this way.
+    List<String> countingDump = new ArrayList<>(List.of(dump));
+    countingDump.add("--count-keys");
+    var counted =
+        NodeClient.JSON.readTree(runCommand(countingDump.toArray(String[]::new)).assertSuccess());
+    assertThat(counted.get("position")).isEqualTo(mistake.get("position"));
+    assertThat(counted.get("tables").propertyNames()).containsExactly("payments");
+    assertThat(counted.at("/tables/payments/deleted").asInt()).isEqualTo(deletedIds.size());
     try (LocalCluster restored =
         restoreCluster("archive", "--before-position=" + mistake.get("position"))) {
       assertThat(queryIds(restored, "SELECT id FROM payments")).isEqualTo(deletedIds);

@@ -183,6 +183,8 @@ final class SecurityTest {
 
     Duration timeout = TestCluster.TIMEOUT;
     try (var network = NettyNetwork.createClient(Optional.of(secrets.getClientPeerTls()));
+        var nodeNetwork =
+            NettyNetwork.createClient(cluster.getSecrets().map(SecretsDirectory::getPeerTls));
         var listener =
             NettyNetwork.listen(
                 new Address("127.0.0.1", 0), Optional.of(secrets.getClientPeerTls()))) {
@@ -218,6 +220,14 @@ final class SecurityTest {
         assertThatThrownBy(() -> network.call(node.getPeerAddress(), method, empty, timeout).join())
             .as(name)
             .hasMessageContaining("UNKNOWN_METHOD");
+        // A renamed method would be unknown with any key.
+        assertThat(
+                nodeNetwork
+                    .call(node.getPeerAddress(), method, empty, timeout)
+                    .handle((_, failure) -> String.valueOf(failure))
+                    .join())
+            .as(name)
+            .doesNotContain("UNKNOWN_METHOD");
       }
       assertThatThrownBy(
               () ->
