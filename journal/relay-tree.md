@@ -85,6 +85,27 @@ second, over three seeds:
 The guess was wrong: some other joiner is nearly always current, and comes first among the candidates anyway. Saving less than
 one tail did not justify the slower failover.
 
+### A parent that keeps up, but is late
+
+A follower whose host withheld some of its cores stayed well within 200 ms, and [added 9 ms to each strict read](strict-read-latency.md) of its children. With 64 readers, 19 ms for a read is the limit of 3,333 reads a second.
+`DelayMonitor` times how long the tail takes to reach each position that a probe reports. A subscriber that is slow itself gets the probe late too, so only its upstream node's delay counts.
+A serving replica moves once the smoothed delay exceeds two round trips and 5 ms. It moves only to a current, preferred node, and never to the sequencer, which is never late and would attract all of them.
+
+| Allowed delay | Simulated links of 0.2 to 20 ms, without a late node |
+|---|---|
+| Twice the round trip of the same probe | Replicas moved every second or two: a lucky probe overtakes an ordered stream |
+| **Twice the median of the last five** | Some still move in 10 s. With links of 5 to 20 ms, none does |
+
+With a follower that commits 40 ms late, all its children have left within 2 s. On the reference set-up, ten joiners had the rule and ten did not:
+
+| Run | Wait for apply with it: mean, worst joiner | Without it | Seat maps in the first 4 s: with, without |
+|---|---|---|---|
+| 1 | 3.9, 5.1 ms | 4.8, 13.4 ms | 6,900, 6,400 |
+| 2 | 4.1, 6.1 ms | 4.9, 8.0 ms | 7,000, 6,000 |
+
+**That is weak evidence:** only two and three moves happened, both runs had the same halves, and the 13.4 ms are those of a starved joiner. Within run 2, the late follower's children waited 5.3 to 6.5 ms if they moved, and 6.9 to 8.0 ms if they did not.
+A replica returns to its parent when the penalty ends, after 4 s at first, and is late again for half a second if the parent still is.
+
 ## When the tail is lost
 
 Declaring it lost costs a full copy. "Some serving node could still continue" was not enough as a rule: two nodes

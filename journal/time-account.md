@@ -153,3 +153,43 @@ The last joiner takes 1.6 to 2.1 times the limit, and the typical one 1.5 to 1.7
 1. Do new replicas miss their capacity because of the prefaulter, or because of a late parent in the relay tree? Half of the joiners of one run get each variant.
 2. What does PostgreSQL take on the reference machines? Its earlier figure is from machines with half the cores.
 3. What do the final code and 0.3.1 take in turn, and what does a kill of the sequencer cost in mid-copy?
+
+## Fourth account: six runs with variants
+
+These machines were slower and steadier: plain TCP carried 325 to 356 MB/s. The builds lie between `6437dd83` and `4588feff`, with switches and a log of the read rounds. All six runs were checked, and sustained the rate.
+
+| Snapshot | Limit | First read: half, 90%, last | Write p99: control, joins | Joiners at capacity |
+|---|---|---|---|---|
+| 6.3 GB | 19.7 s | 27.8, 28.1, **28.2 s** | 30, 40 ms | 0 |
+| 6.5 GB | 19.2 s | 26.6, 26.8, **27.9 s** | 176, 195 ms | 1 |
+| 6.6 GB | 18.9 s | 26.1, 26.6, **32.0 s** | 88, 115 ms | 3 |
+| 6.8 GB | 20.3 s | 27.0, 27.4, **29.3 s** | 819, 631 ms | 0 |
+| 6.9 GB | 20.4 s | 27.9, 28.2, **28.7 s** | 35, 598 ms | 1 |
+| 7.1 GB | 21.1 s | 28.7, 28.9, **31.5 s** | 218, 383 ms | 1 |
+
+The last joiner took 1.4 to 1.7 times the limit. Nearly all joiners were saturated: 3.1 cores busy, 0.45 stolen and 0.4 idle, and the slowest uploaded almost nothing. So more uploads by the existing nodes would not help the last one.
+Their TCP segments were as large as those of plain TCP.
+
+**Capacity was lost on the joiner, not in the tree.** Its first second had 1,200 seat maps, of which the read index and apply took 11 ms and the processors 40. Four changes followed, each timed on half of the joiners:
+
+| Change | Seat maps in the first 4 s |
+|---|---|
+| [Prefault only what promotion needs](warm-up.md) | +13%, +32% |
+| [Leave a late parent](relay-tree.md#a-parent-that-keeps-up-but-is-late) | +9%, +16%, of which at least 5% are differences between the machines |
+| [Spread the deferred compaction](warm-up.md#the-compaction-that-waited) | 0, +35%, +14%, 0 |
+| [Load row pages](warm-up.md#loading-row-pages) | +12% |
+
+With all four, a joiner served 10,600 of the 13,300 that were offered; with none, about 5,400. It then has an idle core, but 64 readers at 19 ms hardly exceed the offered rate, so the backlog of those seconds stays.
+
+## PostgreSQL on the same machines
+
+PostgreSQL 18.6 had the same rows on the machines of the fourth account: a primary that commits on 2 of 4 standbys, seven further standbys, and `pg_basebackup` with LZ4 spread over all eleven.
+It ran without TLS and at `READ COMMITTED`, with the writers on the primary's machine. All final states were right. Stolen time was not recorded.
+
+| txn/s | Writers | On disk | Half, 90%, last joiner | Write p99 before, during |
+|---|---|---|---|---|
+| 4,000 | 192 | 15.0 GB | 79.7, 92.8, **98.3 s** | 9, 63 ms |
+| 10,000, with a backlog | 384 | 15.0 GB | 94.8, 111.4, **134.8 s** | 181, 619 ms |
+| 4,000 | 192 | 15.2 GB | 106.8, 123.0, **138.8 s** | 10, 21 ms |
+
+Against 27.9 to 32.0 s, its best run takes 3.1 to 3.5 times as long, at a tenth of the load. Its files are 2.3 times as large. The earlier 162 to 167 s, with four cores for each source, overstated the gap.

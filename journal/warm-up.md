@@ -194,3 +194,27 @@ the read index and apply took 10 ms on those machines, and 64 readers then hardl
 A typical joiner loaded for 2 s, with 1.0 CPU second, and then took 0.1 cores to replace dropped pages. The slowest one gave the loader only 0.2 cores, and was still loading when its readers began.
 
 With `--memory 1GiB` the pages hold about a fifth of the seats, and the one complete pair showed no gain: 1,346 ms against 1,267, on a saturated machine. Tables that are only read, and keys of a single column, are not loaded. `shop` was not measured.
+
+## The compaction that waited
+
+A joiner holds compaction at 512 KiB/s. On the reference set-up, it then ran on 1.4 cores for the first seconds of serving, and statements got 0.9. The pacer saw a backlog of 3.1 GB and allowed 90 MB/s, although only 300 MB were read.
+
+I first blamed the triggers for level 0, which depend on the directory's path, and made them equal on all nodes (`6ffd0b8c`, reverted). The backlog stayed at 3.1 GB.
+The levels showed the cause. The wide rows' base level follows `--memory`: 70 MB on the sources and 35 on the joiners. So each joiner reshaped a static table, and RocksDB's estimate counts the whole next level for that.
+
+| Option | Verdict |
+|---|---|
+| A base level that does not depend on memory | Not built. Each compaction of level 0 rewrites it, so small nodes would pay under `shop` |
+| Keep the source's base level until the family is written | Not built. It needs another rewrite of the options in each shard, and leaves the 150 MB of narrow rows that really waited |
+| **The backlog at the end of the wait counts gradually, over a minute** | Chosen. Any growth of the backlog, and all beyond eight times the minimum rate, counts at once |
+
+The runs had its prototype, a fixed 12 MB/s for that minute, on ten of the twenty joiners. Seat maps in the first four seconds:
+
+| The last joiner is later than the first by | With the limit | Without |
+|---|---|---|
+| 1.1 s | 8,800 | 7,700 |
+| 2.5 s | 9,300 | 6,900 |
+| 3.0 s | 9,800 | 9,800 |
+| 6.2 s | 9,000 | 9,000 |
+
+The readers start after the last joiner, so a late one lets the others finish their burst first. The work is not saved: it takes 0.4 cores for longer, and level 0 has up to four more files meanwhile.
