@@ -23,6 +23,22 @@ One transaction decides each direction, and the abandonment conflicts with it. A
 
 **Tests.** `MigrateCommandTest`, `MigrationFaultTest`.
 
+## An independent test
+
+A model that had not written the code put a proxy between the command and both servers. At a chosen statement it killed the command, the
+sequencer, or the node with the subscription or slot; sometimes all nodes or PostgreSQL. Five writers chose a side at random, and recorded
+their acknowledgements. After each move to three nodes and back, it checked for missing, extra and repeated rows, repeated sequence values,
+and leftover slots.
+
+| Tried | Result |
+|---|---|
+| Each of the three kills at each of the 31 steps of `cutover --reverse` and the 22 of `--back`: 231 faults in 92 round trips | All passed. |
+| In 8 of them, kills during the copy and a backlog, under key changes, large values, truncations and a table without a key | All rows were equal. |
+| 21 rounds of 40 s with three `COPY` clients and kills of one or all nodes; violated keys and constraints, and conflicting writers | Each load was whole or absent as its client was told, and `verify` passed. |
+| Reading the code | [A false report of success](bugs/cutover-after-interrupted-return.md), and [`nextval` on the closed side](bugs/migration-nextval.md) |
+
+One further run reported extra rows. The writers of an earlier run were still connected, and the sums agreed once they had stopped.
+
 ## Measurements
 
 `benchmarks/migration.py` moves the shop from PostgreSQL 15. These are single runs, with one node, both servers and the load on 8 cores of a busy AMD EPYC machine.
