@@ -35,7 +35,7 @@ final class ScanThrottleTest {
                     () -> {
                       thread.start();
                       while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
-                        Thread.yield();
+                        Thread.onSpinWait();
                       }
                       assertThat(second).isNotDone();
                       throw new IllegalStateException("the batch fails");
