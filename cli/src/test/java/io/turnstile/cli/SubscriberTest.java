@@ -411,7 +411,7 @@ final class SubscriberTest {
     executeOnSource("CREATE TABLE u (id int PRIMARY KEY, n bigint)");
     executeOnTarget("CREATE TABLE u (id int PRIMARY KEY, n int UNIQUE)");
     subscribe();
-    executeOnTarget("INSERT INTO u VALUES (0, 300)");
+    executeOnTarget("INSERT INTO u VALUES (0, 499)");
     executeOnSource(
         """
         INSERT INTO u SELECT g, g FROM generate_series(1, 500) g;
