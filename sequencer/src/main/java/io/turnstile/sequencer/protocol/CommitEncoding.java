@@ -1,7 +1,6 @@
 package io.turnstile.sequencer.protocol;
 
 import io.turnstile.log.KeyRange;
-import io.turnstile.log.Mutation;
 import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.runtime.Codec;
@@ -22,15 +21,10 @@ final class CommitEncoding {
   private static final Codec<LockEpoch> LOCK_EPOCH_CODEC = Codec.derive(LockEpoch.class);
   private static final Codec<StagedWrites> STAGED_WRITES_CODEC = Codec.derive(StagedWrites.class);
 
-  private static final int OTHER_FIELD_BYTES = 256;
-
-  /** The hashes, the kind and three lengths of up to two bytes. */
-  private static final int OVERHEAD_BYTES_PER_WRITE = 23;
-
   private CommitEncoding() {}
 
   static ByteBuffer encodeCommit(Operation.Commit commit) {
-    var writer = new BinaryWriter(estimateSizeBytes(commit));
+    var writer = new BinaryWriter(512);
     writer.writeLong(commit.transactionId());
     writer.writeString(commit.userName());
     writeReads(commit.reads(), writer);
@@ -48,18 +42,6 @@ final class CommitEncoding {
     }
     writer.writeBytes(commit.rowChanges());
     return writer.asByteBuffer();
-  }
-
-  /** A buffer that doubles would copy a bulk commit twice more, on the origin's event loop. */
-  private static int estimateSizeBytes(Operation.Commit commit) {
-    int sizeBytes =
-        OTHER_FIELD_BYTES
-            + commit.rowChanges().length
-            + Long.BYTES * commit.reads().points().values().length;
-    for (Mutation mutation : commit.mutations()) {
-      sizeBytes += OVERHEAD_BYTES_PER_WRITE + mutation.key().length + mutation.value().length;
-    }
-    return sizeBytes;
   }
 
   static Operation.Commit readCommit(BinaryReader reader) {
