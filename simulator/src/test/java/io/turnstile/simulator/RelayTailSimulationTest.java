@@ -271,6 +271,18 @@ class RelayTailSimulationTest {
     assertThat(nodes.getFirst().tail.getStatistics().sentBytes()).isZero();
   }
 
+  /** One current follower reveals the delay, and has no capacity for all the replicas that move. */
+  @Test
+  void replicasThatLeaveLateFollowersStayOffTheSequencer() {
+    startNodes(1, 32, 0);
+    links.setLatencyRange(1, 2);
+    nodes.subList(2, VOTER_COUNT).forEach(node -> node.commitDelay = Duration.ofMillis(40));
+    commitFor(10, 100, 400);
+    assertThat(nodes).anyMatch(node -> node.tail.getStatistics().subscriptionCount() > 2);
+    assertThat(checkOthersAndGetLagMillis(List.of())).isLessThan(100);
+    assertThat(nodes.getFirst().tail.getStatistics().sentBytes()).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {0.5, 3, 20})
   void jitterMovesNoReplica(double maxLatencyMillis) {
