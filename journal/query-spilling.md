@@ -27,6 +27,7 @@ extents of 256 KiB in the file with the fewest users. A single file for the node
 
 **Cursors have a share.** Spilling does not bound idle cursors: on a node with 1 GiB, 271 that had each sorted 2,000 rows filled the query memory, and the sorts of all other sessions failed.
 Cursors and suspended portals are now limited to three quarters of it. They can still fail each other, and a result that its client does not read is not counted as one.
+The first version missed that very case: `EntrySorter` charged the encoded rows directly to the node's pool, and the test's 60 rows stayed objects. A query's sorter now charges its statement.
 
 **The log comes first.** The files of a node take at most half of the free space above the log's reserve. In the first test run, a test of the memory limit with
 100 million rows kept spilling instead of failing, which is why `temp_file_limit` exists too.

@@ -3,6 +3,7 @@ package io.turnstile.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.runtime.LargeAllocations;
+import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.access.Authorizer;
 import io.turnstile.sql.advisory.SessionLocks;
 import io.turnstile.sql.catalog.Catalog;
@@ -63,6 +64,27 @@ final class MemoryAccountingTest {
           .isEqualTo("20000");
     }
     assertThat(database.getMemoryBudget().getUsedBytes()).isZero();
+  }
+
+  /** Rows beyond the limit for objects are in the buffers of an {@code EntrySorter}. */
+  @Test
+  void chargesTheEncodedRowsOfSortsToTheCursorShare() {
+    database.query("CREATE TABLE notes (id int PRIMARY KEY, body text)");
+    database.query("INSERT INTO notes SELECT n, repeat('x', 250) FROM generate_series(1, 2000) n");
+    MemoryBudget budget = database.getMemoryBudget();
+    try (var session = new TestSession(database)) {
+      session.execute("BEGIN");
+      String sqlState = "";
+      for (int i = 0; sqlState.isEmpty(); i++) {
+        String declaration = "DECLARE c" + i + " CURSOR FOR TABLE notes ORDER BY body";
+        sqlState =
+            session.execute("SAVEPOINT s; " + declaration + "; FETCH 1 FROM c" + i).sqlState();
+      }
+
+      assertThat(sqlState).isEqualTo("53200");
+      assertThat(budget.getUsedBytes()).isLessThanOrEqualTo(budget.getLimitBytes() / 4 * 3);
+    }
+    assertThat(budget.getUsedBytes()).isZero();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.turnstile.sql.sort;
 
+import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.encoding.IndexCodec.Entry;
 import io.turnstile.sql.expression.MemoryPool;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -27,7 +29,11 @@ public final class EntrySorter implements AutoCloseable {
   /** The memory of a merge while the pool is under pressure. */
   private static final int MIN_MERGE_BYTES = 256 << 10;
 
-  private final MemoryPool pool;
+  /** Only read for its pressure. The memory is charged through {@link #reserveBytes}. */
+  private final MemoryBudget budget;
+
+  private final LongConsumer reserveBytes;
+  private final LongConsumer releaseBytes;
   private final TemporaryFiles files;
   private final long maxMergeBytes;
   private RunFile runFile;
@@ -50,7 +56,30 @@ public final class EntrySorter implements AutoCloseable {
   }
 
   EntrySorter(MemoryPool pool, TemporaryFiles files, long bufferBytes, long mergeBytes) {
-    this.pool = pool;
+    this(pool.getBudget(), pool::reserve, pool::release, files, bufferBytes, mergeBytes);
+  }
+
+  /** Creates a sorter for one thread, whose memory is charged to {@code owner}. */
+  EntrySorter(Workspace.Owner owner, long bufferBytes, long mergeBytes) {
+    this(
+        owner.getSpillLimits().pool().getBudget(),
+        owner::reserveMemory,
+        owner::releaseMemory,
+        owner.getSpillLimits().files(),
+        bufferBytes,
+        mergeBytes);
+  }
+
+  private EntrySorter(
+      MemoryBudget budget,
+      LongConsumer reserveBytes,
+      LongConsumer releaseBytes,
+      TemporaryFiles files,
+      long bufferBytes,
+      long mergeBytes) {
+    this.budget = budget;
+    this.reserveBytes = reserveBytes;
+    this.releaseBytes = releaseBytes;
     this.files = files;
     maxMergeBytes = Math.max(MIN_MERGE_BYTES, mergeBytes);
     runFile = new RunFile(files);
@@ -64,7 +93,7 @@ public final class EntrySorter implements AutoCloseable {
 
   /** Returns all entries, which stay readable until {@link #close}. Every writer is closed. */
   public Iterator<Entry> sortEntries(Executor executor, Runnable cancellationCheck) {
-    long mergeBytes = pool.getBudget().isUnderPressure() ? MIN_MERGE_BYTES : maxMergeBytes;
+    long mergeBytes = budget.isUnderPressure() ? MIN_MERGE_BYTES : maxMergeBytes;
     while (countMergedRuns(runFile.getRuns(), mergeBytes) < runFile.getRuns().size()) {
       mergeRuns(mergeBytes, cancellationCheck);
     }
@@ -87,7 +116,7 @@ public final class EntrySorter implements AutoCloseable {
         reserveMemory(readerBytes);
         output.writeRun(new Merge(openRuns(runs), cancellationCheck));
         reservedBytes.addAndGet(-readerBytes);
-        pool.release(readerBytes);
+        releaseBytes.accept(readerBytes);
         remaining = remaining.subList(runs.size(), remaining.size());
       }
     } catch (RuntimeException e) {
@@ -124,12 +153,12 @@ public final class EntrySorter implements AutoCloseable {
 
   @Override
   public void close() {
-    pool.release(reservedBytes.getAndSet(0));
+    releaseBytes.accept(reservedBytes.getAndSet(0));
     runFile.close();
   }
 
   private void reserveMemory(long sizeBytes) {
-    pool.reserve(sizeBytes);
+    reserveBytes.accept(sizeBytes);
     reservedBytes.addAndGet(sizeBytes);
   }
 
@@ -149,8 +178,7 @@ public final class EntrySorter implements AutoCloseable {
     }
 
     private void makeRoom(Entry entry) {
-      boolean canGrow =
-          buffer.getCapacityBytes() < maxBufferBytes && !pool.getBudget().isUnderPressure();
+      boolean canGrow = buffer.getCapacityBytes() < maxBufferBytes && !budget.isUnderPressure();
       if (!canGrow && !buffer.isEmpty()) {
         runFile.writeRun(buffer.sortEntries());
         buffer.clear();

@@ -39,8 +39,7 @@ public final class RowSorter {
     SpillLimits limits = workspace.getLimits();
     sorter =
         new EntrySorter(
-            limits.pool(),
-            limits.files(),
+            workspace.getOwner(),
             Math.min(limits.operatorBytes(), MAX_BUFFER_BYTES),
             limits.operatorBytes());
     writer = sorter.openWriter();
