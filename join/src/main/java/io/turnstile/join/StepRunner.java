@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
  * it succeeds or is cancelled, so every step must be idempotent.
  */
 public final class StepRunner {
+  /** One element of the sequence of {@link #runSteps}. */
+  public record Step(String description, Supplier<CompletableFuture<?>> action) {}
+
   private static final Logger logger = LoggerFactory.getLogger(StepRunner.class);
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(2);
@@ -34,6 +37,21 @@ public final class StepRunner {
   public <T extends @Nullable Object> void runStep(
       String description, Supplier<CompletableFuture<T>> step, Consumer<T> onSuccess) {
     runAttempt(description, step, onSuccess, epoch, FIRST_RETRY_DELAY);
+  }
+
+  /** Runs {@code sequence} in order, and then {@code onDone}, unless they are cancelled first. */
+  public void runSteps(Runnable onDone, Step... sequence) {
+    Runnable rest = onDone;
+    for (Step step : List.of(sequence).reversed()) {
+      Runnable next = rest;
+      rest =
+          () ->
+              runStep(
+                  step.description(),
+                  () -> CompletableFuture.allOf(step.action().get()),
+                  _ -> next.run());
+    }
+    rest.run();
   }
 
   /** Runs {@code action} after {@code delay}, unless the steps are cancelled first. */

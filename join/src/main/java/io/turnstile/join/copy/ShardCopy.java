@@ -2,8 +2,6 @@ package io.turnstile.join.copy;
 
 import io.turnstile.join.JoinProgress;
 import io.turnstile.join.StepRunner;
-import io.turnstile.log.ChangeLog;
-import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Futures;
 import io.turnstile.snapshot.CopyContext;
@@ -17,11 +15,7 @@ import io.turnstile.snapshot.fetch.Download;
 import io.turnstile.snapshot.fetch.FileReuse;
 import io.turnstile.snapshot.fetch.PartialSnapshot;
 import io.turnstile.storage.ShardException;
-import io.turnstile.storage.Store;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -80,30 +74,24 @@ final class ShardCopy {
   private final Runnable onInstalled;
   private final StepRunner steps;
   private final SourceAvailability availability;
+  private final CopyLogPin pin;
+  private final CopyDirectory directory;
 
-  /** Keeps the log that continues from the snapshot, or from any snapshot that may be offered. */
-  private final ChangeLog.Pin pin;
-
-  /** The snapshot in {@code incoming}, from the creation of its directory on. */
-  private @Nullable PartialSnapshot snapshot;
-
+  /** Non-null if {@code state} is neither {@code AWAITING_ADMISSION} nor {@code PREPARING}. */
   private @Nullable Download download;
-
-  /** The last operation on the store or on the snapshot's directory. */
-  private CompletableFuture<?> lastOperation = CompletableFuture.allOf();
-
-  /** The next snapshot must not be older, because the log before it is no longer pinned. */
-  private LogPosition minimumPosition = LogPosition.ZERO;
 
   /** The size of the old shard and its spare files when the copy began. */
   private final long oldFileBytes;
 
+  /** Of all snapshots of this copy, except those that the store rejected as stale. */
   private int installationFailureCount;
 
   /** Whether the store kept the old shard when it last linked files. */
   private boolean hasOldShard;
 
+  /** Once set, no step runs, and {@code pin} and the admission are released. */
   private boolean isCancelled;
+
   private State state = State.PREPARING;
 
   ShardCopy(Services services, int shardIndex, Runnable onInstalled) {
@@ -115,7 +103,8 @@ final class ShardCopy {
     oldFileBytes = services.localLimits().getOldFileBytes(shardIndex);
     availability = new SourceAvailability(transfer, services.sources(), shardIndex);
     steps = new StepRunner(transfer.loop(), _ -> false);
-    pin = context.changeLog().createPin(getLogStart().position());
+    pin = new CopyLogPin(context.changeLog());
+    directory = new CopyDirectory(services, shardIndex, steps);
   }
 
   void start() {
@@ -184,25 +173,16 @@ final class ShardCopy {
    */
   void releasePinnedLog() {
     if (isAwaitingAdmission()) {
-      minimumPosition = context.changeLog().getLastBounds().end().position();
-      pin.moveTo(minimumPosition);
+      pin.releaseLog();
     }
-    if (download == null || isInstalling()) {
-      return;
-    }
-    ChangeLog changeLog = context.changeLog();
-    LogPosition end = changeLog.getLastBounds().end().position();
-    if (changeLog.getSegmentBytesThrough(end)
-        > changeLog.getSegmentBytesThrough(download.getManifest().cursor().position())) {
-      minimumPosition = end;
-      pin.moveTo(end);
+    if (download != null && !isInstalling() && pin.tryReleaseSegments(download.getManifest())) {
       restart("the log since its snapshot takes the disk space that the copy needs");
     }
   }
 
   void resume(PartialSnapshot partial) {
-    snapshot = partial;
-    if (!isWithinLog(partial.getManifest())) {
+    directory.adoptSnapshot(partial);
+    if (!pin.isWithinLog(partial.getManifest())) {
       restart("the change log no longer continues from its snapshot");
       return;
     }
@@ -239,7 +219,7 @@ final class ShardCopy {
     abandonSnapshot();
     pin.cancel();
     services.localLimits().removeReplacement(shardIndex);
-    return lastOperation.handle((_, _) -> true);
+    return directory.waitUntilIdle();
   }
 
   /** Like {@link #cancel}, but keeps no downloaded file, because the old shard is used again. */
@@ -250,29 +230,19 @@ final class ShardCopy {
 
   private void deleteDownload() {
     stopDownload();
-    PartialSnapshot deleted = snapshot;
-    snapshot = null;
-    if (deleted != null) {
-      var _ =
-          lastOperation.whenComplete((_, _) -> transfer.deleteDirectory(deleted.getDirectory()));
-    }
+    directory.deleteSnapshot();
   }
 
   private CompletableFuture<SnapshotManifest> openSnapshot() {
     // The choice of a source depends on the files that an abandoned snapshot leaves.
-    return lastOperation
-        .handle((_, _) -> true)
+    return directory
+        .waitUntilIdle()
         .thenComposeAsync(
-            _ ->
-                services
-                    .sources()
-                    .openSnapshot(
-                        shardIndex,
-                        Collections.max(List.of(minimumPosition, getLogStart().position()))),
+            _ -> services.sources().openSnapshot(shardIndex, pin.getMinimumSnapshotPosition()),
             transfer.loop())
         .thenApply(
             manifest -> {
-              if (manifest.shardIndex() != shardIndex || !isWithinLog(manifest)) {
+              if (manifest.shardIndex() != shardIndex || !pin.isWithinLog(manifest)) {
                 throw new IllegalStateException(
                     "the change log does not continue from snapshot cursor=" + manifest.cursor());
               }
@@ -308,30 +278,18 @@ final class ShardCopy {
   private void createSnapshot(SnapshotManifest manifest) {
     transfer.progress().setEstimatedBytes(manifest.sourceStoreBytes());
     resetProgress(manifest);
-    Path directory = services.incoming().allocateDirectory(shardIndex);
-    runLocalStep(
-        "create directory=" + directory,
-        () ->
-            CompletableFuture.supplyAsync(
-                () -> PartialSnapshot.create(transfer.getDisk(), directory, manifest),
-                transfer.syncWorkers()),
-        created -> {
-          snapshot = created;
-          collectContents(created, contents -> startDownload(created, contents));
-        });
+    directory.createSnapshot(manifest, this::prepareDownload);
+  }
+
+  private void prepareDownload(PartialSnapshot partial) {
+    collectContents(partial, contents -> startDownload(partial, contents));
   }
 
   private void collectContents(PartialSnapshot partial, Consumer<PartialSnapshot.Contents> next) {
-    boolean shouldKeep = services.trust().isTrusted(shardIndex);
-    runLocalStep(
-        "find the local files of shardIndex=" + shardIndex,
-        () ->
-            (shouldKeep ? CompletableFuture.allOf() : context.store().discardShard(shardIndex))
-                .thenCompose(_ -> services.reuse().collectContents(partial)),
+    directory.collectContents(
+        partial,
         contents ->
-            runLocalStep(
-                "look up the old shardIndex=" + shardIndex,
-                () -> context.store().isShardRecoverable(shardIndex),
+            directory.checkOldShard(
                 isRecoverable -> {
                   hasOldShard = isRecoverable;
                   if (isRecoverable) {
@@ -344,7 +302,7 @@ final class ShardCopy {
   }
 
   private void startDownload(PartialSnapshot partial, PartialSnapshot.Contents contents) {
-    pin.moveTo(partial.getManifest().cursor().position());
+    pin.moveToSnapshot(partial.getManifest());
     availability.recordSource();
     // The contents include the reused files. This precedes the download's first space check.
     services.localLimits().setOldFileBytes(shardIndex, 0);
@@ -387,8 +345,7 @@ final class ShardCopy {
                 hasLease -> {
                   state = State.DOWNLOADING;
                   if (!hasLease) {
-                    availability.recordFailedSnapshot();
-                    restart(
+                    replaceFailedSnapshot(
                         "sourceNodeId="
                             + stalled.sourceNodeId()
                             + " is unreachable or ended the lease");
@@ -418,8 +375,7 @@ final class ShardCopy {
           transfer.progress().clearWaitReason(CopyLimit.SOURCE_UNAVAILABLE);
           if (hasOtherSource && stalled.isUndeliverable()) {
             services.sources().avoidUndeliveringSource(sourceNodeId);
-            availability.recordFailedSnapshot();
-            restart(reason);
+            replaceFailedSnapshot(reason);
           }
         });
   }
@@ -434,7 +390,7 @@ final class ShardCopy {
     steps.cancelSteps();
     state = State.STALLED;
     long startNanos = transfer.getNowNanos();
-    LogPosition startPosition = getLogEnd();
+    LogPosition startPosition = pin.getLogEnd();
     runSourceSearch(
         "install shardIndex=" + shardIndex,
         () ->
@@ -448,11 +404,10 @@ final class ShardCopy {
                     },
                     transfer.loop()),
         canInstall -> {
-          if (canInstall || getLogEnd().isAfter(startPosition)) {
+          if (canInstall || pin.getLogEnd().isAfter(startPosition)) {
             installOnceLogged(complete);
           } else {
-            availability.recordFailedSnapshot();
-            restart(describeLogWait(position));
+            replaceFailedSnapshot(describeLogWait(position));
           }
         });
   }
@@ -476,7 +431,7 @@ final class ShardCopy {
   }
 
   private boolean mustWaitForLog(LogPosition position) {
-    return hasOldShard && getLogEnd().isBefore(position);
+    return hasOldShard && pin.getLogEnd().isBefore(position);
   }
 
   private static String describeLogWait(LogPosition position) {
@@ -486,17 +441,7 @@ final class ShardCopy {
   private void install(Download complete) {
     steps.cancelSteps();
     state = State.INSTALLING;
-    SnapshotManifest manifest = complete.getManifest();
-    CompletableFuture<Void> installation =
-        CompletableFuture.supplyAsync(
-                () -> complete.getSnapshot().prepareInstallation(), transfer.syncWorkers())
-            .thenCompose(
-                checkpoint ->
-                    saveVerificationStatus(checkpoint)
-                        .thenCompose(
-                            _ -> context.store().installShard(manifest.shardIndex(), checkpoint)))
-            .thenRunAsync(complete.getSnapshot()::markInstalled, transfer.syncWorkers());
-    lastOperation = installation;
+    CompletableFuture<Void> installation = directory.installSnapshot(complete.getSnapshot());
     steps.runStep(
         "install shardIndex=" + shardIndex,
         () -> captureFailure(installation),
@@ -509,15 +454,6 @@ final class ShardCopy {
             finish(complete);
           }
         });
-  }
-
-  private CompletableFuture<Void> saveVerificationStatus(Store.Checkpoint checkpoint) {
-    return context
-        .store()
-        .compareReplacement(shardIndex, checkpoint)
-        .thenComposeAsync(
-            matchesOldShard -> services.trust().recordCopy(shardIndex, matchesOldShard),
-            transfer.loop());
   }
 
   private void finish(Download installed) {
@@ -542,8 +478,7 @@ final class ShardCopy {
   private void handleInstallationFailure(Download complete, Throwable failure) {
     if (failure instanceof ShardException cause && cause.getKind() == ShardException.Kind.STALE) {
       services.sources().rejectSnapshot(complete.getManifest());
-      availability.recordFailedSnapshot();
-      restart(String.valueOf(failure.getMessage()));
+      replaceFailedSnapshot(String.valueOf(failure.getMessage()));
       return;
     }
     PartialSnapshot partial = complete.getSnapshot();
@@ -557,10 +492,8 @@ final class ShardCopy {
     }
     int chunkCount = complete.getContents().getStoredChunkCount();
     stopDownload();
-    runLocalStep(
-        "verify the chunks of shardIndex=" + shardIndex,
-        () ->
-            CompletableFuture.supplyAsync(() -> partial.findContents(true), transfer.syncWorkers()),
+    directory.verifyChunks(
+        partial,
         contents -> {
           if (contents.getStoredChunkCount() < chunkCount) {
             logger.warn(
@@ -572,8 +505,7 @@ final class ShardCopy {
             retryDownload(partial, failure);
           } else {
             services.sources().rejectSnapshot(partial.getManifest());
-            availability.recordFailedSnapshot();
-            restart(
+            replaceFailedSnapshot(
                 "the snapshot of sourceNodeId="
                     + partial.getManifest().sourceNodeId()
                     + " could not be installed: "
@@ -584,18 +516,16 @@ final class ShardCopy {
 
   /** Continues with the chunks that are intact after a local error. */
   private void retryDownload(PartialSnapshot partial, Throwable failure) {
-    reportLocalError("store shardIndex=" + shardIndex, failure);
-    repeatDownload(partial);
-  }
-
-  private void repeatDownload(PartialSnapshot partial) {
+    directory.reportLocalError("store shardIndex=" + shardIndex, failure);
     stopDownload();
     var delay = new CompletableFuture<Boolean>();
     transfer.loop().schedule(LOCAL_ERROR_DELAY, () -> delay.complete(true));
-    steps.runStep(
-        "wait after a local error",
-        () -> delay,
-        _ -> collectContents(partial, contents -> startDownload(partial, contents)));
+    steps.runStep("wait after a local error", () -> delay, _ -> prepareDownload(partial));
+  }
+
+  private void replaceFailedSnapshot(String reason) {
+    availability.recordFailedSnapshot();
+    restart(reason);
   }
 
   private void restart(String reason) {
@@ -619,68 +549,15 @@ final class ShardCopy {
     }
   }
 
-  /** Deletes the snapshot's directory. Failing to keep its complete files costs only time. */
   private void abandonSnapshot() {
     Optional<PartialSnapshot.Contents> knownContents =
         Optional.ofNullable(download).map(Download::getContents);
     stopDownload();
-    PartialSnapshot abandoned = snapshot;
-    snapshot = null;
-    if (abandoned != null) {
-      lastOperation =
-          lastOperation
-              .handleAsync(
-                  (_, _) -> knownContents.orElseGet(() -> abandoned.findContents(false)),
-                  transfer.syncWorkers())
-              .thenCompose(contents -> services.reuse().retainCompleteFiles(abandoned, contents))
-              .whenComplete((_, _) -> transfer.deleteDirectory(abandoned.getDirectory()));
-    }
-  }
-
-  /** Runs {@code operation} after the previous one, until it succeeds, and reports its failures. */
-  private <T> void runLocalStep(
-      String description, Supplier<CompletableFuture<T>> operation, Consumer<T> onSuccess) {
-    steps.runStep(
-        description,
-        () -> {
-          CompletableFuture<T> result =
-              lastOperation.handle((_, _) -> true).thenCompose(_ -> operation.get());
-          lastOperation = result;
-          return result.whenComplete(
-              (_, failure) -> {
-                if (failure != null) {
-                  reportLocalError(description, failure);
-                }
-              });
-        },
-        onSuccess);
-  }
-
-  private void reportLocalError(String description, Throwable failure) {
-    transfer
-        .progress()
-        .setWaitReason(
-            CopyLimit.DISK_ERROR,
-            "cannot " + description + ": " + Futures.unwrapFailure(failure).getMessage());
+    directory.abandonSnapshot(knownContents);
   }
 
   private static CompletableFuture<Optional<Throwable>> captureFailure(
       CompletableFuture<?> future) {
     return future.handle((_, failure) -> Optional.ofNullable(failure).map(Futures::unwrapFailure));
-  }
-
-  /** The store compares the hash when the log reaches the cursor. */
-  private boolean isWithinLog(SnapshotManifest manifest) {
-    Cursor start = getLogStart();
-    return manifest.cursor().clusterId().equals(start.clusterId())
-        && !manifest.cursor().position().isBefore(start.position());
-  }
-
-  private LogPosition getLogEnd() {
-    return context.changeLog().getLastBounds().end().position();
-  }
-
-  private Cursor getLogStart() {
-    return context.changeLog().getLastBounds().start();
   }
 }

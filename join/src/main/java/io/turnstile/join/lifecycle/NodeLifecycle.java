@@ -4,6 +4,7 @@ import io.turnstile.join.JoinProgress;
 import io.turnstile.join.JoinStatus;
 import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.join.StepRunner;
+import io.turnstile.join.StepRunner.Step;
 import io.turnstile.join.copy.PeerShards;
 import io.turnstile.join.copy.ShardTransfers;
 import io.turnstile.join.copy.ShardVerification;
@@ -13,7 +14,6 @@ import io.turnstile.join.generation.GenerationHost;
 import io.turnstile.join.generation.GenerationReplacer;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
-import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.membership.JoinDependencies;
@@ -28,7 +28,6 @@ import io.turnstile.runtime.Registration;
 import io.turnstile.runtime.StateFile;
 import io.turnstile.sequencer.SequencerClient;
 import io.turnstile.sequencer.SequencerClient.NodeStart;
-import io.turnstile.snapshot.CopyLimit;
 import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.storage.Store;
 import io.turnstile.transport.Address;
@@ -42,15 +41,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Takes a node from process start to serving, and back when it loses a shard or the tail. {@link
- * StateMachine} chooses each {@link State}; this class does its work, in steps that are repeated
- * until they succeed or the state is left. All state belongs to one event loop.
+ * StateMachine} chooses each {@link State}; this class and {@link ReadinessSteps} do its work, in
+ * steps that are repeated until they succeed or the state is left. All state belongs to one event
+ * loop.
  */
 public final class NodeLifecycle {
   /** Callbacks with which the node starts and stops its other parts. */
@@ -71,28 +70,29 @@ public final class NodeLifecycle {
     boolean isReady();
   }
 
-  private record Step(String description, Supplier<CompletableFuture<?>> action) {}
-
   private static final Logger logger = LoggerFactory.getLogger(NodeLifecycle.class);
-  private static final Duration MAX_READY_LAG = Duration.ofMillis(500);
   private static final Duration DEMOTION_RETRY_INTERVAL = Duration.ofSeconds(10);
 
   private final JoinDependencies node;
   private final Listener listener;
   private final EventLoop loop;
   private final Executor identityWorker;
+
+  /** Runs the work of the current state, which each change of state cancels. */
   private final StepRunner steps;
+
   private final IdentityResolver resolver;
   private final ShardVerification verification;
   private final StoredShards storedShards;
   private final PeerShards peerShards;
-  private final ReadyBarrier readyBarrier;
+  private final ReadinessSteps readiness;
   private final JoinProgress progress;
   private final ShardTransfers transfers;
   private final SnapshotCopier copier;
   private final GenerationReplacer replacer;
   private final RejoinPlanner rejoinPlanner;
   private final VoterLogPin voterLogPin;
+  private final ShardCommands commands;
 
   /** Runs the registration and the opening of the store, which no change of state cancels. */
   private final StepRunner startupSteps;
@@ -100,10 +100,16 @@ public final class NodeLifecycle {
   private final StateMachine machine = new StateMachine();
   private final CompletableFuture<String> failure = new CompletableFuture<>();
 
+  /** Non-null once the start record has committed and the node ID is stored. */
   private @Nullable ServiceAnnouncer announcer;
+
+  /** Completes when the cancelled copies no longer touch the store. No copy starts before that. */
   private CompletableFuture<Void> copiesStopped = CompletableFuture.allOf();
 
-  private boolean isStoreOpening;
+  /** Never reset: the store is opened once in a process. */
+  private boolean hasBegunOpeningStore;
+
+  /** Set if the resolver has refused this directory because its node was removed. */
   private volatile boolean isRemoved;
 
   public NodeLifecycle(
@@ -133,7 +139,7 @@ public final class NodeLifecycle {
     progress = new JoinProgress(environment.getClock());
     rejoinPlanner = new RejoinPlanner(node, configuration.dataDirectory(), limits, progress);
     startupSteps = new StepRunner(loop, this::handleFatalFailure);
-    voterLogPin = new VoterLogPin(node.changeLog());
+    voterLogPin = new VoterLogPin(node, progress, machine);
     verification =
         new ShardVerification(
             environment.getDisk(),
@@ -142,8 +148,15 @@ public final class NodeLifecycle {
             loop,
             identityWorker);
     storedShards = new StoredShards(node.store(), verification, machine, this::markShardMissing);
-    peerShards = new PeerShards(node, loop, new LocalShardStates(), verification);
-    readyBarrier = new ReadyBarrier(node, loop, identityWorker, progress, peerShards);
+    peerShards = new PeerShards(node, loop, new LocalShardStates(progress, machine), verification);
+    readiness =
+        new ReadinessSteps(
+            steps,
+            new ReadyBarrier(node, loop, identityWorker, progress, peerShards),
+            node.store(),
+            resolver.getStore(),
+            verification,
+            new ReadinessObserver());
     transfers =
         new ShardTransfers(
             node,
@@ -167,6 +180,7 @@ public final class NodeLifecycle {
             peerShards,
             transfers,
             new ReplacementObserver());
+    commands = new ShardCommands(loop, storedShards, replacer, progress);
   }
 
   public void start() {
@@ -238,52 +252,14 @@ public final class NodeLifecycle {
         .thenComposeAsync(resolver::confirmMove, loop);
   }
 
-  /**
-   * Stops serving, deletes shards, and copies them without reusing their files. They can be the
-   * last copy of the data, so only an operator's command may cause this. Callable on any thread.
-   */
+  /** See {@link ShardCommands#replaceShards}. Callable on any thread. */
   public CompletableFuture<?> replaceShards(List<Integer> shardIndexes, String reason) {
-    return CompletableFuture.allOf()
-        .thenComposeAsync(
-            _ -> {
-              // The deletion would follow the installation, and remove the new shards.
-              if (replacer.isInstalling()) {
-                throw new IllegalStateException("the node is installing its copy");
-              }
-              progress.recordRestart("shardIndexes=" + shardIndexes + ": " + reason);
-              return storedShards.deleteShards(shardIndexes);
-            },
-            loop);
+    return commands.replaceShards(shardIndexes, reason);
   }
 
-  /**
-   * Calls {@link #replaceShards} for the old shards whose copies wait for disk space. Completes
-   * with their indexes, and fails with {@link IllegalStateException} unless a copy waits for disk
-   * space. Callable on any thread.
-   */
+  /** See {@link ShardCommands#discardOldData}. Callable on any thread. */
   public CompletableFuture<List<Integer>> discardOldData() {
-    return CompletableFuture.allOf()
-        .thenComposeAsync(
-            _ -> {
-              JoinStatus status = getStatus();
-              if (status.copyLimit() != CopyLimit.DISK_SPACE) {
-                throw new IllegalStateException(
-                    "no copy waits for disk space: phase=%s copyLimit=%s"
-                        .formatted(status.phase(), status.copyLimit()));
-              }
-              return node.store().listStoredShards(machine.getShardCount());
-            },
-            loop)
-        .thenComposeAsync(
-            storedIndexes -> {
-              List<Integer> shardIndexes =
-                  storedIndexes.stream().filter(storedShards::isBeingReplaced).toList();
-              return shardIndexes.isEmpty()
-                  ? CompletableFuture.completedFuture(shardIndexes)
-                  : replaceShards(shardIndexes, "an operator has discarded the old data")
-                      .thenApply(_ -> shardIndexes);
-            },
-            loop);
+    return commands.discardOldData();
   }
 
   /**
@@ -298,7 +274,7 @@ public final class NodeLifecycle {
   private void handleEvent(Event event) {
     Phase previousPhase = machine.getState().getPhase();
     Optional<State> next = machine.applyEvent(event);
-    updateVoterLogPin();
+    voterLogPin.updatePin();
     if (!(machine.getState() instanceof State.ReplacingGeneration)) {
       progress.setShardCounts(machine.getShardCount(), machine.getInstalledShardCount());
     }
@@ -307,16 +283,6 @@ public final class NodeLifecycle {
           "phase={} appliedPosition={}", next.get().getPhase(), node.store().getAppliedPosition());
     }
     next.ifPresent(this::enterState);
-  }
-
-  private void updateVoterLogPin() {
-    voterLogPin.setHeld(
-        !machine.listMissingShardIndexes().isEmpty()
-            && node.membershipView()
-                .getMembership()
-                .flatMap(view -> view.findMember(progress.getNodeId()))
-                .filter(Member::isVoter)
-                .isPresent());
   }
 
   /** The pinned log can fill the space that the copy needs, and only a demotion releases it. */
@@ -337,8 +303,8 @@ public final class NodeLifecycle {
       case State.ReplacingGeneration _ -> replaceGeneration();
       case State.Copying _ -> copyShards();
       case State.CatchingUp _ -> catchUp();
-      case State.CheckingDigests _ -> checkDigests();
-      case State.Announcing _ -> announceServing();
+      case State.CheckingDigests _ -> readiness.checkDigests();
+      case State.Announcing _ -> readiness.announceServing(getAnnouncer());
       case State.Serving _ -> {
         replacer.deleteSuccessor();
         replacer.deleteRefusal();
@@ -384,7 +350,7 @@ public final class NodeLifecycle {
     }
     loop.scheduleRepeatedly(DEMOTION_RETRY_INTERVAL, this::retryDemotionIfPinned);
     listener.onStarted(start);
-    var _ = node.membershipView().addListener(_ -> loop.execute(this::updateVoterLogPin));
+    var _ = node.membershipView().addListener(_ -> loop.execute(voterLogPin::updatePin));
     new NodeDeparture(node, loop, start.nodeId(), listener::drainClients).start();
     if (machine.getState() instanceof State.ReplacingGeneration) {
       withdrawForReplacement();
@@ -414,7 +380,7 @@ public final class NodeLifecycle {
   }
 
   private void startLog() {
-    runSteps(
+    steps.runSteps(
         () -> {
           replacer.startTail();
           handleEvent(new Event.LogStarted());
@@ -429,10 +395,10 @@ public final class NodeLifecycle {
   }
 
   private void openStore() {
-    if (isStoreOpening) {
+    if (hasBegunOpeningStore) {
       return;
     }
-    isStoreOpening = true;
+    hasBegunOpeningStore = true;
     int shardCount = getMembership().shardCount();
     startupSteps.runStep(
         "read which shards are verified",
@@ -458,7 +424,7 @@ public final class NodeLifecycle {
   private void replaceGeneration() {
     withdrawForReplacement();
     copiesStopped = copier.cancelCopies();
-    runSteps(
+    steps.runSteps(
         replacer::startReplacement,
         new Step("disable reads", () -> node.store().setServing(false)),
         new Step("stop the copies", () -> copiesStopped),
@@ -477,7 +443,7 @@ public final class NodeLifecycle {
   /** Shards that are being copied already continue. */
   private void copyShards() {
     copier.enableReopening(machine.listMissingShardIndexes());
-    runSteps(
+    steps.runSteps(
         () -> {
           replacer.deleteSuccessor();
           copier.copyShards(machine.listMissingShardIndexes());
@@ -513,35 +479,7 @@ public final class NodeLifecycle {
 
   private void catchUp() {
     deleteEarlierDownloads();
-    waitUntilLagIsLow(() -> handleEvent(new Event.CaughtUp()));
-  }
-
-  private void checkDigests() {
-    steps.runStep(
-        "compare digests",
-        () ->
-            readyBarrier.failAtRecovery(readyBarrier.findMismatchedShards(getIdentity().nodeId())),
-        mismatchedShardIndexes -> {
-          verification.markUnverified(mismatchedShardIndexes);
-          if (mismatchedShardIndexes.isEmpty()) {
-            verification.markAllVerified();
-            handleEvent(new Event.DigestsMatched());
-          }
-          mismatchedShardIndexes.forEach(copier::handleDigestMismatch);
-          mismatchedShardIndexes.forEach(
-              shardIndex ->
-                  handleShardLost(shardIndex, "its digest differs from a serving peer's"));
-        });
-  }
-
-  private void announceServing() {
-    Step announcement = new Step("announce serving", getAnnouncer()::announceServing);
-    runSteps(
-        () ->
-            waitUntilLagIsLow(
-                () -> runSteps(() -> handleEvent(new Event.Announced()), announcement)),
-        new Step("enable reads", () -> node.store().setServing(true)),
-        createIdentityStep(getIdentity().withUnverifiedShards(false)));
+    readiness.catchUp();
   }
 
   private void handleShardLost(int shardIndex, String reason) {
@@ -567,44 +505,6 @@ public final class NodeLifecycle {
     return isFatal;
   }
 
-  /** Runs {@code sequence} in order, and then {@code onDone}, unless the state is left first. */
-  private void runSteps(Runnable onDone, Step... sequence) {
-    Runnable rest = onDone;
-    for (Step step : List.of(sequence).reversed()) {
-      Runnable next = rest;
-      rest =
-          () ->
-              steps.runStep(
-                  step.description(),
-                  () -> CompletableFuture.allOf(step.action().get()),
-                  _ -> next.run());
-    }
-    rest.run();
-  }
-
-  private Step createIdentityStep(Identity identity) {
-    return new Step("write the identity", () -> resolver.getStore().write(identity));
-  }
-
-  private void waitUntilLagIsLow(Runnable onDone) {
-    steps.runStep(
-        "apply through a barrier",
-        () ->
-            readyBarrier.failAtRecovery(
-                readyBarrier.applyThroughNewBarrier(getIdentity().nodeId())),
-        lag -> {
-          if (lag.isEmpty()) {
-            replacer.handleTailLost(
-                new Tail.Loss(
-                    "its log has commits that the sequencer lacks", /* hasDiverged= */ true));
-          } else if (lag.get().compareTo(MAX_READY_LAG) <= 0) {
-            onDone.run();
-          } else {
-            waitUntilLagIsLow(onDone);
-          }
-        });
-  }
-
   private boolean hasLog() {
     return node.changeLog().getBounds().isPresent();
   }
@@ -621,25 +521,23 @@ public final class NodeLifecycle {
     return node.membershipView().getMembership().orElseThrow();
   }
 
-  private final class LocalShardStates implements PeerShards.LocalShards {
+  private final class ReadinessObserver implements ReadinessSteps.Observer {
     @Override
-    public int getNodeId() {
-      return progress.getNodeId();
+    public void onEvent(Event event) {
+      handleEvent(event);
     }
 
     @Override
-    public boolean isServing() {
-      return progress.isServing();
+    public void onDigestMismatch(List<Integer> shardIndexes) {
+      shardIndexes.forEach(copier::handleDigestMismatch);
+      shardIndexes.forEach(
+          shardIndex -> handleShardLost(shardIndex, "its digest differs from a serving peer's"));
     }
 
     @Override
-    public boolean isFollowingLog() {
-      return machine.isFollowingLog();
-    }
-
-    @Override
-    public boolean isMissing(int shardIndex) {
-      return machine.listMissingShardIndexes().contains(shardIndex);
+    public void onLogDiverged() {
+      replacer.handleTailLost(
+          new Tail.Loss("its log has commits that the sequencer lacks", /* hasDiverged= */ true));
     }
   }
 

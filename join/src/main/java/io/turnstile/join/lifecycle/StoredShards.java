@@ -35,6 +35,10 @@ record StoredShards(
                     .toList());
   }
 
+  CompletableFuture<List<Integer>> listStoredShards() {
+    return store.listStoredShards(machine.getShardCount());
+  }
+
   List<Integer> listClosedShards() {
     Set<Integer> openIndexes = store.getShardDigests().keySet();
     return streamIndexes().filter(index -> !openIndexes.contains(index)).boxed().toList();

@@ -1,7 +1,10 @@
 package io.turnstile.join.lifecycle;
 
+import io.turnstile.join.JoinProgress;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.Member;
+import io.turnstile.membership.JoinDependencies;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,20 +14,32 @@ import org.jspecify.annotations.Nullable;
  * which may never be installed. Confined to the lifecycle's event loop.
  */
 final class VoterLogPin {
-  private final ChangeLog changeLog;
+  private final JoinDependencies node;
+  private final JoinProgress progress;
+  private final StateMachine machine;
   private ChangeLog.@Nullable Pin pin;
 
-  VoterLogPin(ChangeLog changeLog) {
-    this.changeLog = changeLog;
+  VoterLogPin(JoinDependencies node, JoinProgress progress, StateMachine machine) {
+    this.node = node;
+    this.progress = progress;
+    this.machine = machine;
   }
 
   boolean isHeld() {
     return pin != null;
   }
 
-  void setHeld(boolean shouldHold) {
+  /** Must follow each change of the missing shards or of the membership. */
+  void updatePin() {
+    boolean shouldHold =
+        !machine.listMissingShardIndexes().isEmpty()
+            && node.membershipView()
+                .getMembership()
+                .flatMap(view -> view.findMember(progress.getNodeId()))
+                .filter(Member::isVoter)
+                .isPresent();
     if (shouldHold && pin == null) {
-      pin = changeLog.createPin(LogPosition.ZERO);
+      pin = node.changeLog().createPin(LogPosition.ZERO);
     } else if (!shouldHold && pin != null) {
       pin.cancel();
       pin = null;

@@ -163,10 +163,10 @@ public enum Defect {
           listHandoffEdits(
               insertAfter(
                   "ShardCopy",
-                  "SnapshotManifest manifest = complete.getManifest();",
+                  "private void install(Download complete) {",
                   APPLY_FILTER
                       + ".getFilter(context.changeLog(), shardIndex)"
-                      + ".setCutoff(manifest.createdEpochMicros());"));
+                      + ".setCutoff(complete.getManifest().createdEpochMicros());"));
       case SKIPPED_BATCH -> listBatchEdits("skipFirstBatch");
       case REPEATED_BATCH -> listBatchEdits("repeatFirstBatch");
       case EARLY_READ_GATE ->
