@@ -66,18 +66,29 @@ public final class SnapshotCopier {
 
   private final LocalLimits localLimits;
   private final StepRunner steps;
+
+  /** The shards that wait for a copy. None of them is in {@link #copies}. */
   private final Deque<Integer> queuedShards = new ArrayDeque<>();
+
   private final Map<Integer, ShardCopy> copies = new TreeMap<>();
 
   /** Of the trusted shards that are lost, whether their copies run, are queued or cannot start. */
   private final Map<Integer, ShardReopener> reopeners = new TreeMap<>();
 
   private IntConsumer onInstalled = _ -> {};
+
+  /** Whether a call of {@link #tick} is scheduled; true whenever {@link #copies} is not empty. */
   private boolean isTicking;
+
   private boolean hasFreeDescriptors;
+
+  /** Set if only the pinned log keeps the copy from fitting, until the next tick releases it. */
   private boolean isLogReleaseDue;
+
   private long lastCheckNanos;
   private long lastRetentionNanos;
+
+  /** The shards before this one are copied last, so that this node shares the open snapshots. */
   private int firstShardIndex;
 
   /** Changes only while no copy runs. */

@@ -224,7 +224,7 @@ final class SourceSelector {
                     .thenApply(
                         source -> {
                           if (source.nodeId() == excludedNodeId) {
-                            throw createNoSourceFailure();
+                            throw new NoSourceException();
                           }
                           return true;
                         }),
@@ -243,7 +243,7 @@ final class SourceSelector {
                         SnapshotProtocol.OPEN_REPAIR_SNAPSHOT,
                         request,
                         OPEN_TIMEOUT))
-        .exceptionallyCompose(_ -> CompletableFuture.failedFuture(createNoSourceFailure()));
+        .exceptionallyCompose(_ -> CompletableFuture.failedFuture(new NoSourceException()));
   }
 
   /**
@@ -260,7 +260,7 @@ final class SourceSelector {
             .filter(Member::isVoter)
             .isEmpty()
         && context.listOtherServingMembers().findAny().isPresent()) {
-      return CompletableFuture.failedFuture(createNoSourceFailure());
+      return CompletableFuture.failedFuture(new NoSourceException());
     }
     return peerShards
         .findTrustedCopies(List.of(shardIndex), context.changeLog().getLastBounds().end())
@@ -278,7 +278,7 @@ final class SourceSelector {
                                   .stream())
                       .toList();
               if (sources.isEmpty()) {
-                throw createNoSourceFailure();
+                throw new NoSourceException();
               }
               return sources.get(transfer.environment().getRandom().nextInt(sources.size()));
             });
@@ -302,7 +302,7 @@ final class SourceSelector {
                                     PROBE_TIMEOUT)
                                 .thenApply(_ -> answer.complete(true)))
                     .toList())
-            .whenComplete((_, _) -> answer.completeExceptionally(createNoSourceFailure()));
+            .whenComplete((_, _) -> answer.completeExceptionally(new NoSourceException()));
     return answer;
   }
 
@@ -378,7 +378,7 @@ final class SourceSelector {
     List<Member> candidates = listCandidates(request.shardIndex());
     if (candidates.isEmpty()) {
       lastFailureNanos.clear();
-      return CompletableFuture.failedFuture(createNoSourceFailure());
+      return CompletableFuture.failedFuture(new NoSourceException());
     }
     List<Member> recentJoiners =
         rotateAvailable(ranking.listRecentLocalJoiners(), request.shardIndex()).toList();
@@ -457,9 +457,5 @@ final class SourceSelector {
               }
             },
             transfer.loop());
-  }
-
-  private static IllegalStateException createNoSourceFailure() {
-    return new NoSourceException();
   }
 }

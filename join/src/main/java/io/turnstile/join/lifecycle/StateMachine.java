@@ -27,6 +27,8 @@ final class StateMachine {
   private boolean hasStartedLog;
   private boolean isRegistered;
   private boolean isReplacementRequired;
+
+  /** Set from the first copy until the digests match, or a successor is installed. */
   private boolean hasUnverifiedShards;
 
   /** Zero until the store is open. */

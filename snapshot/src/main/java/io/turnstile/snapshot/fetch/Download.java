@@ -41,7 +41,11 @@ public final class Download {
   private final long sizeBytes;
   private final long startNanos;
   private final BitSet cachedChunks = new BitSet();
+
+  /** The chunks whose write is queued or running. None of them is stored. */
   private final BitSet writingChunks = new BitSet();
+
+  /** By file index, the chunks that are not stored. A file is synced when its count reaches 0. */
   private final int[] missingChunkCounts;
 
   /**
@@ -51,14 +55,19 @@ public final class Download {
 
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
 
+  /** Includes the incomplete files. {@link #completion} succeeds when this reaches 0. */
   private int unsyncedFileCount;
+
   private long storedBytes;
   private long reusedBytes;
   private long unsyncedBytes;
   private long lastProgressNanos;
   private long lastProgressSyncNanos;
   private boolean isCloseScheduled;
+
+  /** Set for {@link #DISK_ERROR_PAUSE} after a failed write; no chunk is claimed meanwhile. */
   private boolean isPaused;
+
   private boolean isUndeliverable;
 
   /** Creates a download that takes over {@code contents}. */

@@ -41,7 +41,7 @@ final class RequestWindow {
   private static final double RATE_TIME_CONSTANT_SECONDS = 0.2;
 
   /** Lets a small window reach another holder, although all requests to one are overdue. */
-  private static final int SPARE_REQUEST_COUNT = 8;
+  private static final int EXTRA_REQUEST_COUNT = 8;
 
   private static final long TARGET_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MIN_OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -64,10 +64,10 @@ final class RequestWindow {
     bufferCount =
         Math.clamp(
             limits.bufferBytes() / limits.chunkSizeBytes(),
-            2 * size + SPARE_REQUEST_COUNT,
+            2 * size + EXTRA_REQUEST_COUNT,
             Integer.MAX_VALUE);
     // Overdue requests keep as many buffers again, up to the base size.
-    int usableCount = bufferCount - SPARE_REQUEST_COUNT;
+    int usableCount = bufferCount - EXTRA_REQUEST_COUNT;
     maxSize = Math.min(MAX_SIZE, Math.max(usableCount / 2, usableCount - BASE_SIZE));
     lastEstimateNanos = nowNanos;
   }
@@ -124,7 +124,7 @@ final class RequestWindow {
   int getFreeCount() {
     return Math.min(
         size - activeCount,
-        Math.min(bufferCount, 2 * size + SPARE_REQUEST_COUNT) - activeCount - overdueCount);
+        Math.min(bufferCount, 2 * size + EXTRA_REQUEST_COUNT) - activeCount - overdueCount);
   }
 
   long getOverdueNanos() {

@@ -32,7 +32,7 @@ final class SourceSession {
   private static final long MAX_FAILURE_SPAN_NANOS = TimeUnit.SECONDS.toNanos(35);
 
   /** Bounds the page cache that is spent on joiners that never claim. */
-  private static final int MAX_EARLY_SEED_COUNT = 128;
+  private static final int MAX_EARLY_INITIAL_TRANSFER_COUNT = 128;
 
   private final TransferContext context;
   private final Download download;
@@ -55,9 +55,16 @@ final class SourceSession {
   private final BitSet suspectChunks = new BitSet();
 
   private long sessionId;
+
+  /** Of the next claim. Zero starts a new session, whose report has every chunk. */
   private long sequenceNumber;
+
+  /** At most one claim is unanswered, and its chunks count in {@link #window}. */
   private boolean isClaimPending;
+
+  /** Whether the next report has a stored chunk that other joiners wait for. */
   private boolean hasUrgentReport;
+
   private long exclusiveChunkCount;
   private boolean isClosed;
   private int offeredCount;
@@ -131,7 +138,7 @@ final class SourceSession {
    */
   private boolean isEarlyInitialTransfer(GrantedRun run) {
     return run.holderNodeId() == download.getManifest().sourceNodeId()
-        && exclusiveChunkCount++ < MAX_EARLY_SEED_COUNT
+        && exclusiveChunkCount++ < MAX_EARLY_INITIAL_TRANSFER_COUNT
         && receiver.hasOtherJoiners();
   }
 
