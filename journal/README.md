@@ -206,6 +206,7 @@ decision; [docs/](../docs/) describes the present. Entries on single bugs are in
 
 - [Independent check of the promises](independent-check.md)
 - [Independent check of 0.3.0](independent-check-0.3.0.md)
+- [Check of the promises of 0.4.0](promise-check-0.4.0.md)
 - [Review of the code against the design](design-review.md)
 - [Review of the code of 0.4.0](code-review-0.4.0.md)
 - [Suspected faults of `recover` and `confirm-move` that were not confirmed](recover-check-leads.md)
