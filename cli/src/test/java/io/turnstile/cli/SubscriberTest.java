@@ -154,6 +154,42 @@ final class SubscriberTest {
   }
 
   @Test
+  void stopsAtRowThatEntersTheFilterWithoutItsToastedValue() throws Exception {
+    executeOnSource(
+        """
+        DROP PUBLICATION p; CREATE PUBLICATION p FOR TABLE t WHERE (id > 1);
+        INSERT INTO t VALUES (1, %s)"""
+            .formatted(TOASTED_VALUE));
+    subscribe();
+    executeOnSource("UPDATE t SET id = 2");
+    waitUntil(
+        "the update fails or is applied",
+        () -> !readError().isEmpty() || !query(target, "TABLE t").isEmpty());
+    assertThat(query(target, "TABLE t")).isEmpty();
+    assertThat(readError()).startsWith("55000").contains("row filter");
+    executeOnTarget("INSERT INTO t VALUES (2, %s)".formatted(TOASTED_VALUE));
+    assertEqualAfterBarrier("t");
+  }
+
+  @Test
+  void copiesRowThatEntersTheFilterBehindTheCopyWithoutItsToastedValue() throws Exception {
+    executeOnSource(
+        """
+        DROP PUBLICATION p; CREATE PUBLICATION p FOR TABLE t WHERE (id > 0);
+        INSERT INTO t SELECT g, repeat('x', 200) FROM generate_series(2, 12000) g;
+        INSERT INTO t VALUES (0, %s)"""
+            .formatted(TOASTED_VALUE));
+    executeOnTarget("ALTER TABLE t ADD CONSTRAINT stop CHECK (id <> 9000)");
+    executeOnTarget(formatCreate(""));
+    assertThat(waitForError()).startsWith("23514");
+    executeOnSource("UPDATE t SET id = 1 WHERE id = 0");
+    waitForBarrier();
+    executeOnTarget("ALTER TABLE t DROP CONSTRAINT stop");
+    waitUntilCopied();
+    assertEqualAfterBarrier("(SELECT * FROM t WHERE id = 1) s");
+  }
+
+  @Test
   void transactionsThatAreOpenAtTheSnapshotOrCommitOutOfOrderArriveWhole() throws Exception {
     executeOnTarget(formatCreate(" WITH (enabled = false)"));
     try (Connection first = postgres.connect();

@@ -12,7 +12,6 @@ import io.turnstile.sql.subscription.SubscriptionStore;
 import io.turnstile.sql.type.UnsignedValues;
 import io.turnstile.subscriber.source.Change;
 import io.turnstile.transaction.snapshot.Prefetcher;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -157,22 +156,26 @@ final class ChangeApplier {
   private void writeRow(Change change, SubscribedTable table, PreparedChange prepared) {
     replica.getTransaction().setPrefetchedEntries(prepared.entries);
     ReplicaWriter writer = prepared.writer;
-    if (change.operation() == Operation.INSERT) {
+    if (change.operation() == Operation.INSERT && !change.hasUnchangedFields()) {
       writer.insertRow(prepared.row);
     } else if (change.operation() == Operation.DELETE) {
       if (!writer.deleteRow(prepared.key)) {
-        requireUnfinishedCopy(table);
+        requireUnfinishedCopy(change, table);
       }
     } else if (!writer.updateRow(prepared.key, prepared.row)) {
-      requireUnfinishedCopy(table);
+      requireUnfinishedCopy(change, table);
       addUncopiedRow(change, table, prepared);
     }
   }
 
   /** PostgreSQL's subscriber skips such a change, and the tables then differ without an error. */
-  private static void requireUnfinishedCopy(SubscribedTable table) {
+  private static void requireUnfinishedCopy(Change change, SubscribedTable table) {
     if (table.state() == State.READY) {
-      throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the row does not exist")
+      throw new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              change.operation() == Operation.INSERT
+                  ? "the row has entered the row filter, and the source omits its large values without REPLICA IDENTITY FULL"
+                  : "the row does not exist")
           .withHint("Insert it, or run ALTER SUBSCRIPTION ... SKIP (lsn = ...).");
     }
   }
@@ -182,7 +185,7 @@ final class ChangeApplier {
    * ahead of the copy. With another it can be behind, so the copy must read the table again.
    */
   private void addUncopiedRow(Change change, SubscribedTable table, PreparedChange prepared) {
-    if (!Arrays.asList(change.newFields()).contains(ReplicaWriter.UNCHANGED)) {
+    if (!change.hasUnchangedFields()) {
       prepared.writer.insertRow(prepared.row);
     } else if (canChangeKey(change, table) && incompleteOids.add(table.source().oid())) {
       store.putTable(replica.getTransaction(), table.withState(State.INCOMPLETE, 0), List.of());
@@ -191,7 +194,8 @@ final class ChangeApplier {
 
   private static boolean canChangeKey(Change change, SubscribedTable table) {
     Change.Relation relation = change.relation();
-    return !relation.identityColumnNames().containsAll(table.keyColumnNames())
+    return change.operation() == Operation.INSERT
+        || !relation.identityColumnNames().containsAll(table.keyColumnNames())
         || table.keyColumnNames().stream()
             .map(relation.columnNames()::indexOf)
             .anyMatch(

@@ -2,6 +2,7 @@ package io.turnstile.subscriber.source;
 
 import io.turnstile.sql.catalog.Publication;
 import io.turnstile.sql.executor.ReplicaWriter;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,14 @@ public record Change(
       String name,
       List<String> columnNames,
       List<String> identityColumnNames) {}
+
+  /**
+   * Returns whether {@code newFields} lacks a large value. That includes an insertion, if it stands
+   * for an update that has moved its row into a publication's row filter.
+   */
+  public boolean hasUnchangedFields() {
+    return Arrays.asList(newFields).contains(ReplicaWriter.UNCHANGED);
+  }
 
   /** Returns the fields that identify the row of an update or a deletion. */
   public @Nullable Object[] getKeyFields() {
