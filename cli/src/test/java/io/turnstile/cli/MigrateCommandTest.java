@@ -83,6 +83,8 @@ final class MigrateCommandTest {
         CREATE INDEX places_name ON app.places USING spgist (name);
         CREATE INDEX places_a ON app.places USING gist (a);
         CREATE UNLOGGED TABLE app.cache (v text);
+        CREATE TABLE app.hits (id int) PARTITION BY HASH (id);
+        CREATE TABLE app.doubles (id int, g int GENERATED ALWAYS AS (id * 2) STORED PRIMARY KEY);
         CREATE FUNCTION app.f() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
         SELECT lo_create(1)""");
     for (String verb : List.of("check", "start")) {
@@ -97,6 +99,8 @@ final class MigrateCommandTest {
               "FUNCTION app.f(): ",
               "\"cache\" needs a primary key",
               "\"cache\" is unlogged",
+              "\"hits\" needs a primary key",
+              "\"doubles\" needs a primary key",
               "large objects")
           .doesNotContain("places_pkey", "app.t");
     }

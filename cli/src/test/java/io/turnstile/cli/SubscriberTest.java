@@ -136,6 +136,25 @@ final class SubscriberTest {
   }
 
   @Test
+  void stopsIfOnlyThePartitionsHaveAReplicaIdentity() throws Exception {
+    executeOnSource(
+        """
+        CREATE TABLE u (id int) PARTITION BY HASH (id);
+        CREATE TABLE w PARTITION OF u (PRIMARY KEY (id)) FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+        ALTER PUBLICATION p SET (publish_via_partition_root); INSERT INTO u VALUES (1), (2)""");
+    executeOnTarget("CREATE TABLE u (id int PRIMARY KEY)");
+    assertThatDeletionIsAmbiguous();
+  }
+
+  @Test
+  void stopsIfTheStreamOmitsAGeneratedColumnOfTheKey() throws Exception {
+    executeOnBoth(
+        "CREATE TABLE u (id int, a int, g int GENERATED ALWAYS AS (id * 2) STORED, PRIMARY KEY (a, g))");
+    executeOnSource("INSERT INTO u VALUES (1, 0), (2, 0)");
+    assertThatDeletionIsAmbiguous();
+  }
+
+  @Test
   void mapsEachSchemaToTheOneWithItsName() throws Exception {
     executeOnBoth("CREATE SCHEMA \"A b\"; CREATE TABLE \"A b\".t (id int PRIMARY KEY)");
     executeOnSource("INSERT INTO t VALUES (1); INSERT INTO \"A b\".t VALUES (2)");
@@ -574,6 +593,16 @@ final class SubscriberTest {
       executeOnTarget("DROP SUBSCRIPTION s");
       assertThat(query(publisher, "SELECT FROM pg_replication_slots")).isEmpty();
     }
+  }
+
+  private void assertThatDeletionIsAmbiguous() throws Exception {
+    subscribe();
+    executeOnSource("DELETE FROM u WHERE id = 2");
+    waitUntil(
+        "the deletion fails or is applied",
+        () -> !readError().isEmpty() || query(target, "TABLE u").size() < 2);
+    assertThat(query(target, "SELECT id FROM u ORDER BY 1")).containsExactly("1", "2");
+    assertThat(readError()).startsWith("55000").contains("several rows");
   }
 
   private String formatCreate(String suffix) {

@@ -1,6 +1,8 @@
 package io.turnstile.sql.executor;
 
 import io.turnstile.sql.ExecutionContext;
+import io.turnstile.sql.SqlException;
+import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
@@ -267,17 +269,32 @@ public final class ReplicaWriter implements AutoCloseable {
     return true;
   }
 
+  /**
+   * Rows that match in every field are interchangeable. With fewer fields, only one may match:
+   * PostgreSQL omits the generated columns of a key, and a key that only the partitions have.
+   */
   private @Nullable StoredRow scanForRow(@Nullable Object[] keyRow) {
+    StoredRow match = null;
     try (KeyValueIterator rows =
         frame.getTransaction().scan(writer.getCodec().getPrimaryIndex().getRange(), false)) {
       while (rows.advance()) {
         @Nullable Object[] row = writer.getCodec().decodeRow(rows.getKey(), rows.getValue());
         if (Arrays.stream(keyFieldIndexes).allMatch(i -> isIdentical(i, row, keyRow))) {
-          return new StoredRow(rows.getKey(), row);
+          if (match != null) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "several rows match the published columns of the replica identity")
+                .withHint(
+                    "Give the published table a key without generated columns, or REPLICA IDENTITY FULL, and subscribe again.");
+          }
+          match = new StoredRow(rows.getKey(), row);
+          if (keyFieldIndexes.length == columnIndexes.length) {
+            break;
+          }
         }
       }
     }
-    return null;
+    return match;
   }
 
   /** Unlike {@code =}, this tells 1.0 from 1.00, and applies to nulls and to every type. */

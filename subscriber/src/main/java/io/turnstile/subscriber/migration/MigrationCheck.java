@@ -123,10 +123,13 @@ public final class MigrationCheck {
   private void checkSourceTables() {
     addTableProblems(
         """
-        c.relkind = 'r' AND c.relreplident <> 'f' AND NOT EXISTS (
+        (c.relkind = 'r' OR NOT c.relispartition) AND c.relreplident <> 'f' AND NOT EXISTS (
           SELECT FROM pg_index i WHERE i.indrelid = c.oid AND i.indimmediate AND CASE c.relreplident
-            WHEN 'd' THEN i.indisprimary WHEN 'i' THEN i.indisreplident END)""",
-        "needs a primary key or REPLICA IDENTITY FULL; PostgreSQL would otherwise refuse its updates");
+            WHEN 'd' THEN i.indisprimary WHEN 'i' THEN i.indisreplident END
+            AND NOT EXISTS (
+              SELECT FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attgenerated <> ''
+                AND a.attnum = ANY (i.indkey[0:i.indnkeyatts - 1])))""",
+        "needs a primary key without generated columns, or REPLICA IDENTITY FULL; its updates cannot otherwise be replicated");
     addTableProblems("c.relpersistence = 'u'", "is unlogged, so its changes cannot be read");
     addTableProblems("NOT pg_has_role(c.relowner, 'USAGE')", "belongs to another user");
   }
