@@ -12,7 +12,8 @@ lines, new and old. The aim was to remove what the redesigns had left behind, wi
 | Reading | The change log, the sequencer's locks and slots, read indexes, a transaction's reads and writes, row pages, column families, generations, identity, the change feed, `verify`'s repair, archives and buckets, privileges, spilling, index builds |
 | Comparison with PostgreSQL 15 | 556 statements that the reading suggested: privileges, schemas, generated columns, `inet`, `INCLUDE`, publications, and spilling with awkward values |
 
-Not read: consensus, the join, the snapshot copy, the subscriber, most of `transport`, `pgwire` and `cli`, and the parser.
+It did not read consensus, the join, the snapshot copy, the subscriber, most of `transport`, `pgwire` and `cli`, or the parser.
+A [second review](#second-review) covers most of those.
 
 ## Bugs
 
@@ -67,7 +68,6 @@ Earlier entries of this journal use the former names:
 | Components that nothing reads | They are keys of maps, JSON output or stored formats. |
 | Four three-line CRC32C helpers, and the visitors' repeated signatures | They are the JDK's idiom and an interface, not logic. |
 | `Identity`, `MessageType` and `Tail` in two modules each; names that `workload` shares | No file needs both. |
-| `ShardCopy` (686 lines), `NodeLifecycle` (725) | Each is one state machine, and the join was being changed meanwhile. |
 
 Differences from PostgreSQL that remain, none of which gives a wrong row:
 
@@ -75,3 +75,48 @@ Differences from PostgreSQL that remain, none of which gives a wrong row:
 - A grant option on a table allows granting a column with that option, which PostgreSQL 15 refuses with `0LP01`.
 - An `UPDATE` of a published table without a replica identity fails only if it finds a row.
 - `inet` accepts `::00001` and `/064`. It refuses `::1.2.3` and a trailing dot, and `cidr` refuses `0x0a`.
+
+## Second review
+
+Another model, which had also written none of the code, read the following once. It ran no reachability analysis of its own.
+
+| Module | Read | Not read |
+|---|---|---|
+| `join` | All classes with logic | The event, state and progress types |
+| `snapshot` | `tracker`, and most of `fetch` | `source`, the protocol, `Link`, `ChunkFetch`, `ChunkRelay` |
+| `consensus` | `RaftNode`, `Leader`, the driver, marks and stops, forced recovery; the changed lines of elections, replication and `voters` | The protocols, `AdaptiveTimeout`, `ReplayCheck`, `LogVerifier`, `RecoveryPlan`, the models |
+| `subscriber` | All, with `ReplicaWriter` and `ReplicaTransaction` of `sql` | `SubscriptionStore`, the subscription statements |
+| `transport` | File connections and stripes; the changed lines of the other connections | `ChannelResources`, `PeerTls`, the frame decoder |
+| `pgwire` | The scheduler, sockets, TLS, login, both query protocols, retries, replication | `PgServer`, `PgSecurity`, `PgUser` |
+| `cli` | `migrate`, `upgrade`, `recover`, `verify`, `restore`, `log dump` | The other commands, the launcher |
+
+### Bugs
+
+Both gave wrong rows without an error, and both came from trusting `pgoutput` more than PostgreSQL promises.
+
+- [A subscription changed the first row that matched an incomplete key](bugs/subscriber-changes-first-matching-row.md).
+- [A row that entered a row filter lost its large values](bugs/row-enters-filter-without-toast.md).
+
+None was found in the other modules, which one reading of a protocol does not exclude.
+
+### Changes
+
+| File | Lines before | After | New classes |
+|---|---|---|---|
+| `ShardCopy` | 686 | 563 | `CopyDirectory` orders the disk operations; `CopyLogPin` keeps the log |
+| `NodeLifecycle` | 725 | 623 | `ReadinessSteps`, `ShardCommands`, `LocalShardStates`; `VoterLogPin` has its condition, and `StepRunner` the sequences |
+
+The simulator's logs and event counts for seeds 1 to 200 are identical before and after. They include 1,865 installations, and resumed
+downloads in 14 seeds, but no digest mismatch, damaged chunk, released log or reopened shard. Those rest on the simulator's directed tests.
+
+Merged: five copies of the replacement of a failed snapshot. Two forwarding methods are gone, about twenty fields got their invariant, and two
+constants lost the former meanings of *seed* and *spare*.
+
+`NodeLifecycle` stays above 600 lines. Its registration uses about a dozen of its fields, so a class for it would only have forwarded them.
+
+### Seen by reading, and neither tested nor changed
+
+- An abandoned `cutover --back` makes every read-only table writable, also one that an operator had made read-only.
+- A partitioned source whose root and partitions have different replica identities can send old rows that lack the root's identity columns.
+  That should stop at a missing row, but a deletion could be skipped while the table is being copied.
+- `SuccessorBuilder.openStore` sets `isStoreOpen` before the store has opened, so a repeated step would not repeat a failed opening.
