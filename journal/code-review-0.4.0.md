@@ -83,12 +83,12 @@ Another model, which had also written none of the code, read the following once.
 | Module | Read | Not read |
 |---|---|---|
 | `join` | All classes with logic | The event, state and progress types |
-| `snapshot` | `tracker`, and most of `fetch` | `source`, the protocol, `Link`, `ChunkFetch`, `ChunkRelay` |
+| `snapshot` | `tracker`, `source`, and most of `fetch` | The protocol, `Link`, `LinkProbe`, `ReceiverSession` |
 | `consensus` | `RaftNode`, `Leader`, the driver, marks and stops, forced recovery; the changed lines of elections, replication and `voters` | The protocols, `AdaptiveTimeout`, `ReplayCheck`, `LogVerifier`, `RecoveryPlan`, the models |
-| `subscriber` | All, with `ReplicaWriter` and `ReplicaTransaction` of `sql` | `SubscriptionStore`, the subscription statements |
+| `subscriber` | All, with the writer, the store and the statements in `sql` | The parsing of those statements |
 | `transport` | File connections and stripes; the changed lines of the other connections | `ChannelResources`, `PeerTls`, the frame decoder |
-| `pgwire` | The scheduler, sockets, TLS, login, both query protocols, retries, replication | `PgServer`, `PgSecurity`, `PgUser` |
-| `cli` | `migrate`, `upgrade`, `recover`, `verify`, `restore`, `log dump` | The other commands, the launcher |
+| `pgwire` | The scheduler, sockets, TLS, login, both query protocols, retries, replication; the changed lines of the listener and the users | `ParameterTypes`, the configuration |
+| `cli` | `migrate`, `upgrade`, `recover`, `verify`, `restore`, `log dump`; the changed lines of `node`, `secrets` and the launcher | `backup`, `log archive`, `bench`, `prepare`, the printing of tables and reports |
 
 ### Bugs
 
