@@ -152,6 +152,7 @@ decision; [docs/](../docs/) describes the present. Entries on single bugs are in
 - [Large transactions](large-transactions.md)
 - [Bulk writes](bulk-writes.md)
 - [Checking the keys of `COPY` in sorted batches](copy-key-checks.md)
+- [What a loaded row costs](load-cost.md)
 - [Online index builds](sql-index-build.md)
 - [Parallel, sorted, resumable index builds](sorted-index-build.md)
 - [A layout for each index, and the rebuild of old ones](index-layouts.md)

@@ -53,3 +53,35 @@ A row costs 5 to 10 us, within the 16 us of the target, and the cost at ten time
 Beside repeated builds of the largest table, the p99 of 1,000 writes a second rose from 12 to 36 ms (once, none refused), which **misses** the target of twice.
 On eight idle cores, the second builds of an intermediate commit took 0.68 and 0.74 s for 356,015 rows, and 6.6 and 7.1 s for 3,560,151, or 480,000 to 540,000 rows/s. Beside its repeated builds, the p99 of 2,000 writes a second rose from 4.9 to 191 ms. Most of that was [the `DROP INDEX` between them](deferred-deletions.md).
 On three nodes, another node took over 10 s after a `SIGKILL` of the builder, and published an index of 600,000 rows 10 s later.
+
+## The write p99 beside a build
+
+I expected the scan's priority to be the cause, because a new thread keeps the statements' nice value for up to a second. The experiment 06dfc0fb4 ran variants in turn beside one load of 2,000 txn/s, on 712,030 rows and eight idle cores.
+Each cell has three runs. The p99 is the median of about six one-second values.
+
+| Variant | Seconds of a build and its `DROP` | Pauses in 6 to 7 s | p99, ms |
+|---|---|---|---|
+| No build | | 0 to 2 | 5.2, 5.0, 5.7 |
+| Only the schema changes, once a second | | 0 to 1 | 6.3, 6.4, 6.1 |
+| 8 threads | 1.16, 1.08, 1.17 | 16 to 20 | 18, 16, 20 |
+| 8 threads at nice 12 from their start | 1.12, 1.00, 1.10 | 16 to 18 | 19, 20, 14 |
+| The same, only the scan | 0.43, 0.39, 0.44 | 28 to 35 | 17, 19, 20 |
+| 4 threads, like all below at nice 12 | 1.16, 1.04, 1.12 | 15 to 17 | 14, 16, 14 |
+| **2 threads, and three chunks at a time** | 1.23, 1.21, 1.26 | 13 to 15 | 9.2, 11, 9.5 |
+| The same, only the scan | 0.52, 0.48, 0.50 | 23 to 24 | 13, 12, 13 |
+| 2 threads, and one chunk of 64 KiB at a time | 2.0, 2.2, 1.8 | 8 to 11 | 8.1, 10, 7.4 |
+| 1 thread, and one chunk at a time | 2.5, 2.5, 2.1 | 9 to 10 | 8.6, 7.8, 8.4 |
+
+Priority does nothing. Two threads are nearly as fast as eight, because four others read ahead for them, and the chunks take most of the time.
+
+- `ScanThrottle` lets a quarter of the cores scan while the log advances, and all of them on an idle cluster. A costly index expression or a cold disk makes a throttled scan up to four times slower.
+- A long scan reuses its read-ahead arrays. Eight builds without other writes then caused 11 collections instead of 14, and took 19.6 processor seconds instead of 21.1 (once each). Its share of the p99 was not measured apart.
+
+`benchmarks/sql/index_builds.sh` with 512 MiB and 2,000 txn/s, in [these alternating runs](load-cost.md#result). No write was refused, and `verify` passed.
+
+| | p99 alone, ms | Beside builds | Ratio | Seconds of a build: alone; beside the writes |
+|---|---|---|---|---|
+| 2b17aaaf2 | 9.2, 8.1, 8.9 | 21.9, 19.5, 24.6 | 2.4, 2.4, 2.8 | 1.2, 1.1, 1.1; 1.3, 1.1, 1.4 |
+| faf527f22 | 8.3, 8.6, 7.9 | 18.7, 16.5, 19.1 | 2.3, 1.9, 2.4 | 1.0, 1.0, 1.2; 1.5, 1.4, 1.3 |
+
+**The target of twice is still missed in two of three runs.** About two collections a second remain, of 5 ms each, which alone reach 1% of the requests. Slower builds meet it, at half the rate.

@@ -36,7 +36,7 @@ A round ends after 5 minutes, which makes the resume the normal path and bounds 
 
 All runs had one node, both PostgreSQL 15 servers and the load on 8 cores of a machine with a load average of 20 to 200, so only the processor times are stable.
 
-The applying thread first spent 57% of its time in reads. `RowPrefetcher` makes them ahead on other threads. Three alternating pairs, each after a restart and with an empty page cache, on 880 MB:
+The applying thread first spent 57% of its time in reads. `RowPrefetcher`, [since replaced](#handing-over-the-reads), made them ahead on other threads. Three alternating pairs, each after a restart and with an empty page cache, on 880 MB:
 
 | Prefetch | Rows a second | The applying thread's µs for a row |
 |---|---|---|
@@ -50,4 +50,24 @@ The rest is the commit, which the next batch cannot overlap because it reads tho
 **The copy misses `pg_dump | psql` on these 8 shared cores**: 4.9 against 2.2 s for 161 MB, 12.4 and 14.3 against 8.6 and 9.6 s for 647 MB, and 20.6 against 13.8 s for 994 MB. A further GB takes 59 processor seconds against 15,
 so it needs over four free cores to be equal, and got three. The copy's threads are 45% of the node's processor time, and 38% of theirs is the reads that check the keys. The others are flushes (15%), the log (16%) and the compilers (9%), which a longer copy amortizes.
 
-**Tests.** `SubscriberTest`, `MigrationFaultTest`, `SubscriptionFormatTest`, `ConnectionStringTest`.
+## Handing over the reads
+
+The prefetcher read its own snapshot, so it could only warm the caches, and each row was read twice. Now other threads read the applying transaction's own immutable view, at most 2,048 changes ahead.
+An entry replaces only the lowest read, of the same key in the same view. Own writes, stages, disputes and validation lie above that, so order, atomicity and the stored LSN are as before.
+A preparation that fails, or is 50 ms late, is repeated by the applying thread, which keeps errors in order.
+
+| Option | The applying thread's µs for a row | The node's |
+|---|---|---|
+| Warm the caches | 7.6 | 22 |
+| Hand over the reads, including an insert's unique checks, and the parsed values | 4.4, 3.4, 3.6 | 19, 15, 15 |
+| **Also the encoded row** | 2.8 | 16 |
+| A transaction for each table or key range | Not built: a snapshot would show a part of a source's transaction | |
+| Overlap the commit, about 2 µs a row, with the next batch | Not built: that batch would read writes that can still fail | |
+
+These are processor times of single runs on backlogs of 560,000 to 860,000 changes, not alternating, at a load average of 50 to 300. The first version of the encoding never ran:
+a migrated table has an unused hidden column, which counted as a missing value. Only the profile showed that.
+
+PostgreSQL's subscriber took 17 and 22 µs of processor time for a row. Its sender takes 3.1 to 3.6 µs while the receiver is behind, and 6 to 9 for `pg_recvlogical`. With the commit, Turnstile's serial stage is about 5 µs.
+That suggests twice PostgreSQL's rate on idle cores, but **no run on an idle machine confirms it**. On saturated cores, where the node got about one core, it took 10.3 s against PostgreSQL's 9.3.
+
+**Tests.** `PrefetcherTest`, `SubscriberTest`, `MigrationFaultTest`, `SubscriptionFormatTest`, `ConnectionStringTest`.
