@@ -88,7 +88,7 @@ one tail did not justify the slower failover.
 ### A parent that keeps up, but is late
 
 A follower whose host withheld some of its cores stayed well within 200 ms, and [added 9 ms to each strict read](strict-read-latency.md) of its children. With 64 readers, 19 ms for a read is the limit of 3,333 reads a second.
-`DelayMonitor` times how long the tail takes to reach each position that a probe reports. A subscriber that is slow itself gets the probe late too, so only its upstream node's delay counts.
+`DelayMonitor` (`6437dd83`, **reverted**) times how long the tail takes to reach each position that a probe reports. A subscriber that is slow itself gets the probe late too, so only its upstream node's delay counts.
 A serving replica moves once the smoothed delay exceeds two round trips and 5 ms. It moves only to a current, preferred node, and never to the sequencer, which is never late and would attract all of them.
 
 | Allowed delay | Simulated links of 0.2 to 20 ms, without a late node |
@@ -105,6 +105,9 @@ With a follower that commits 40 ms late, all its children have left within 2 s. 
 
 **That is weak evidence:** only two and three moves happened, both runs had the same halves, and the 13.4 ms are those of a starved joiner. Within run 2, the late follower's children waited 5.3 to 6.5 ms if they moved, and 6.9 to 8.0 ms if they did not.
 A replica returns to its parent when the penalty ends, after 4 s at first, and is late again for half a second if the parent still is.
+
+An independent tester then found a cost. The rule shares its penalties with the search after a failure. After minutes with several late followers, the death of a parent put up to 9 of 29 replicas on the sequencer,
+for up to two minutes; without the rule it put none there. So it is removed: its gain is not shown to be 5%. Another attempt needs penalties of its own, and a run with a follower that is slowed on purpose.
 
 ## When the tail is lost
 

@@ -175,7 +175,7 @@ Their TCP segments were as large as those of plain TCP.
 | Change | Seat maps in the first 4 s |
 |---|---|
 | [Prefault only what promotion needs](warm-up.md) | +13%, +32% |
-| [Leave a late parent](relay-tree.md#a-parent-that-keeps-up-but-is-late) | +9%, +16%, of which at least 5% are differences between the machines |
+| [Leave a late parent](relay-tree.md#a-parent-that-keeps-up-but-is-late) | +9%, +16%, of which at least 5% are differences between the machines. Removed |
 | [Spread the deferred compaction](warm-up.md#the-compaction-that-waited) | 0, +35%, +14%, 0 |
 | [Load row pages](warm-up.md#loading-row-pages) | +12% |
 
