@@ -357,7 +357,7 @@ final class BufferedEngine implements ShardEngine {
     BufferVersion version = findNextVersion(deferred == null ? frozen : deferred.previous());
     var records = new SortedRecords(version, drainedOffset, pool);
     database.writeSorted(records, version.state());
-    pageCache.applyWrites(records.getRun(), /* isFirstOfDrain= */ drainedOffset == 0);
+    pageCache.applyWrites(records.getRun());
     drainedGaps =
         (drainedOffset == 0 ? getBase().getGaps().selectUsedGaps() : drainedGaps)
             .excludeWrites(records.getRun());

@@ -53,9 +53,6 @@ final class RowPageCache {
   /** Counts the writes to RocksDB. */
   private volatile long version;
 
-  /** The version before the current or last drain. Guarded by {@code changeLock}. */
-  private long drainStartVersion;
-
   /** A key's hash, with its recent misses in the low bits. Races only shift an admission. */
   private final int[] missCounters = new int[COUNTER_SLOT_COUNT];
 
@@ -145,27 +142,23 @@ final class RowPageCache {
   }
 
   /** Follows a write of {@code writes} to RocksDB, and precedes the next snapshot of it. */
-  void applyWrites(SortedRun writes, boolean isFirstOfDrain) {
+  void applyWrites(SortedRun writes) {
     changeLock.lock();
     try {
-      if (isFirstOfDrain) {
-        drainStartVersion = version;
-      }
       version = getVersion() + 1;
-      // Each step skips the unchanged pages and the uncached keys: a drain that stops at many
-      // snapshots has many short runs, and a joiner has few pages.
-      int index = 0;
-      while (index < writes.getEntryCount()) {
-        byte[] key = BufferRecords.copyKey(writes.getRecords(), writes.getRecordOffset(index));
-        Map.Entry<byte[], RowPage> entry = pages.floorEntry(key);
-        if (entry != null && isBefore(key, entry.getValue().getRange().end())) {
-          int endIndex = writes.findLowerBound(entry.getValue().getRange().end());
-          updatePage(entry, writes, index, endIndex);
-          index = endIndex;
-        } else {
-          byte[] nextStartKey = pages.higherKey(key);
-          index =
-              nextStartKey == null ? writes.getEntryCount() : writes.findLowerBound(nextStartKey);
+      for (Map.Entry<byte[], RowPage> entry : pages.entrySet()) {
+        RowPage page = entry.getValue();
+        int startIndex = writes.findLowerBound(page.getRange().start());
+        int endIndex = writes.findLowerBound(page.getRange().end());
+        if (startIndex < endIndex) {
+          removePage(entry);
+          RowPage updated =
+              page.clearUse() && page.isIntact()
+                  ? page.applyWrites(writes, startIndex, endIndex, version)
+                  : null;
+          if (updated != null && budget.hasSpace()) {
+            putPage(updated);
+          }
         }
       }
     } finally {
@@ -198,21 +191,6 @@ final class RowPageCache {
       }
     } finally {
       changeLock.unlock();
-    }
-  }
-
-  /** Drops the page unless a read has used it since the last earlier drain that changed it. */
-  private void updatePage(
-      Map.Entry<byte[], RowPage> entry, SortedRun writes, int startIndex, int endIndex) {
-    removePage(entry);
-    RowPage page = entry.getValue();
-    boolean shouldKeep = page.clearUse() || page.getFirstVersion() > drainStartVersion;
-    RowPage updated =
-        shouldKeep && page.isIntact()
-            ? page.applyWrites(writes, startIndex, endIndex, version)
-            : null;
-    if (updated != null && budget.hasSpace()) {
-      putPage(updated);
     }
   }
 

@@ -306,7 +306,7 @@ final class RowPageCacheTest {
     }
     RecordBuffer buffer = pool.acquireBuffer(pool.getBufferBytes());
     int endOffset = buffer.append(EncodedMutations.of(mutations));
-    cache.applyWrites(new BufferVersion(buffer, endOffset, 1, new byte[0]).sortRecordsFrom(0), true);
+    cache.applyWrites(new BufferVersion(buffer, endOffset, 1, new byte[0]).sortRecordsFrom(0));
     pool.releaseBuffer(buffer);
   }
 
