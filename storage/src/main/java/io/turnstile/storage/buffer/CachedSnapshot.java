@@ -79,7 +79,8 @@ final class CachedSnapshot implements ShardEngine.Snapshot {
     int mask = getGroupMask(key);
     byte[] start = key.clone();
     start[lastIndex] = (byte) (key[lastIndex] & ~mask);
-    if (cache.shouldAdmit(start, version, GROUP_MISS_COUNT)) {
+    // Only the misses since the last drain count, because drains drop a changed, rarely read group.
+    if (cache.shouldAdmit(start, version, GROUP_MISS_COUNT, /* counterSeed= */ version)) {
       byte[] last = key.clone();
       last[lastIndex] = (byte) (key[lastIndex] | mask);
       try (var rows = new RecordingIterator(new KeyRange(start, KeyLayout.getSuccessor(last)))) {
@@ -176,7 +177,8 @@ final class CachedSnapshot implements ShardEngine.Snapshot {
       }
       var range = new KeyRange(nextKey, endKey);
       remainder =
-          pageCount < MAX_SCAN_PAGE_COUNT && cache.shouldAdmit(nextKey, version, SCAN_MISS_COUNT)
+          pageCount < MAX_SCAN_PAGE_COUNT
+                  && cache.shouldAdmit(nextKey, version, SCAN_MISS_COUNT, /* counterSeed= */ 0)
               ? new RecordingIterator(range)
               : snapshot.scan(range, false);
     }

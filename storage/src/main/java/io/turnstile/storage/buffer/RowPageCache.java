@@ -93,13 +93,15 @@ final class RowPageCache {
 
   /**
    * Counts a miss at {@code startKey}, and returns whether the caller should build its page: at the
-   * miss number {@code requiredMissCount}, which is at most 7, and only if there is space.
+   * miss number {@code requiredMissCount}, which is at most 7, and only if there is space. Only
+   * misses with the same {@code counterSeed} add up.
    */
-  boolean shouldAdmit(byte[] startKey, long snapshotVersion, int requiredMissCount) {
+  boolean shouldAdmit(
+      byte[] startKey, long snapshotVersion, int requiredMissCount, long counterSeed) {
     if (snapshotVersion != version || !budget.hasSpace()) {
       return false;
     }
-    int hash = (int) Hashes.hashBytes(startKey, 0, startKey.length, 0);
+    int hash = (int) Hashes.hashBytes(startKey, 0, startKey.length, counterSeed);
     int slot = (hash >>> 3) % COUNTER_SLOT_COUNT;
     int counter = missCounters[slot];
     int missCount = ((counter ^ hash) & ~COUNT_MASK) == 0 ? (counter & COUNT_MASK) + 1 : 1;

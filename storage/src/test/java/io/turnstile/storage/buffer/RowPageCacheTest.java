@@ -148,6 +148,20 @@ final class RowPageCacheTest {
   }
 
   @Test
+  void countsTheLookupsOfAGroupOnlySinceTheLastDrain() {
+    for (int value = 0; value < 10; value++) {
+      putRows(0, 10, value);
+      ShardEngine.Snapshot snapshot = createSnapshot();
+      for (int index = 0; index < 4; index++) {
+        assertThat(snapshot.get(createKey(index))).containsExactly(value);
+      }
+    }
+
+    assertThat(baseReadCount).isEqualTo(10 * 4);
+    assertThat(usedBytes).hasValue(0);
+  }
+
+  @Test
   void scanThatSpansADrainAddsNoPage() {
     putRows(0, 10, 1);
     ShardEngine.Snapshot snapshot = createSnapshot();
