@@ -48,6 +48,12 @@ final class BufferedEngine implements ShardEngine {
    */
   private static final int DRAIN_DELAY_PERCENT = 40;
 
+  /**
+   * Two buffers of up to this size share a flush, because each compaction of the flushed files
+   * rewrites the next level regardless of their size. See journal/sale-storage-cost.md.
+   */
+  private static final int MAX_SMALL_BUFFER_BYTES = 4 << 20;
+
   /** A queue's empty range is extended four times as often as another. */
   private static final int KEPT_QUEUE_RANGE_COUNT = 4;
 
@@ -93,6 +99,9 @@ final class BufferedEngine implements ShardEngine {
   private long drainedWriteNumber;
   private int drainedOffset;
   private KeyGaps drainedGaps = new KeyGaps();
+
+  /** The records drained since this class last started a flush. Guarded by {@code drainLock}. */
+  private long unflushedBytes;
 
   BufferedEngine(
       BaseEngine database, ArrayPool pool, RowPageCache pageCache, Executor drainExecutor) {
@@ -140,7 +149,7 @@ final class BufferedEngine implements ShardEngine {
 
   @Override
   public void flush() {
-    drainBothBuffers();
+    drainForFlush();
     database.flush();
   }
 
@@ -182,7 +191,7 @@ final class BufferedEngine implements ShardEngine {
   public byte[] createCheckpoint(Path directory) {
     // No drain intervenes, so the files hold exactly the state that the database returns.
     synchronized (drainLock) {
-      drainBothBuffers();
+      drainForFlush();
       return database.createCheckpoint(directory);
     }
   }
@@ -306,6 +315,13 @@ final class BufferedEngine implements ShardEngine {
     }
   }
 
+  private void drainForFlush() {
+    synchronized (drainLock) {
+      drainBothBuffers();
+      unflushedBytes = 0;
+    }
+  }
+
   private void drainBothBuffers() {
     synchronized (drainLock) {
       drainFrozenBuffer();
@@ -334,7 +350,10 @@ final class BufferedEngine implements ShardEngine {
       }
       deferredWrites.removeIf(write -> write.getWriteNumber() <= frozen.writeNumber());
       openIterators.forEach(SuspendableIterator::suspend);
-      if (shouldFlushAfter(frozen)) {
+      unflushedBytes += frozen.endOffset();
+      if (unflushedBytes > Math.min(pool.getBufferBytes(), MAX_SMALL_BUFFER_BYTES)
+          && shouldFlushAfter(frozen)) {
+        unflushedBytes = 0;
         database.startFlush();
       }
     }

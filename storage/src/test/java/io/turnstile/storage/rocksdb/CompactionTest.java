@@ -7,6 +7,7 @@ import io.turnstile.log.Mutation;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.storage.ShardEngine;
 import io.turnstile.storage.ShardException;
+import io.turnstile.storage.buffer.NodeBuffers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -73,6 +74,23 @@ final class CompactionTest {
                 .mapToLong(name -> shard.resolve(name).toFile().length())
                 .sum())
         .isGreaterThan(24_000_000 - 2 * (StorageSizes.MIN_TABLE_BYTES + 400_000));
+  }
+
+  @Test
+  void smallWriteBuffersShareAFlush() throws RocksDBException {
+    var random = new Random(1);
+    try (var otherFactory = new RocksDbEngineFactory(NATIVE_DIRECTORY, 1 << 30, 256 << 10)) {
+      RocksDbEngine base = otherFactory.openDatabase(directory.resolve("shard"), true);
+      // Buffers of 1 MiB, which this thread drains.
+      ShardEngine engine = new NodeBuffers(32 << 20, () -> 1, Runnable::run, 1).createEngine(base);
+      for (int i = 0; i < 27_000; i++) {
+        engine.write(List.of(ColumnFamilyTest.createPut(20, i, 100, random)), STATE);
+      }
+      engine.flush();
+
+      // One flush for the first two buffers and one for the remainder, unless RocksDB merges them.
+      assertThat(base.getDatabase().countFlushedFiles(Family.DEFAULT)).isBetween(1L, 2L);
+    }
   }
 
   /** The shards' compactions into the last level queue for a thread. */
