@@ -154,7 +154,8 @@ final class RelationMover {
     if (usage.putBytes >= usage.putCount * MIN_WIDE_ENTRY_BYTES) {
       return Family.WIDE;
     }
-    if (database.estimateBytes(Family.DEFAULT, write.relation()) > sizes.maxBusyBytes()) {
+    if (database.getLiveBytes(Family.DEFAULT) < sizes.minDefaultBytesForBusy()
+        || database.estimateBytes(Family.DEFAULT, write.relation()) > sizes.maxBusyBytes()) {
       return Family.DEFAULT;
     }
     int storedCount = 0;

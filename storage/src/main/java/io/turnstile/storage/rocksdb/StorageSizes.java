@@ -11,6 +11,8 @@ package io.turnstile.storage.rocksdb;
  *     of narrow rows
  * @param minMoveBytes the writes to a relation between two steps of its move to another family
  * @param maxBusyBytes the size up to which a relation can count as {@link Family#BUSY}
+ * @param minDefaultBytesForBusy the size of the default family from which busy relations leave it.
+ *     A smaller one has so few levels that the move costs more than it saves
  * @param minTieredBytes the size from which {@link TieredPicker} compacts the wide rows
  */
 record StorageSizes(
@@ -20,6 +22,7 @@ record StorageSizes(
     long narrowBaseLevelBytes,
     long minMoveBytes,
     long maxBusyBytes,
+    long minDefaultBytesForBusy,
     long minTieredBytes) {
   static final long MIN_TABLE_BYTES = 4 << 20;
 
@@ -43,6 +46,7 @@ record StorageSizes(
         Math.min(memtableBytes / 2, 32 << 20),
         1 << 20,
         8 << 20,
+        64 << 20,
         8L << 30);
   }
 

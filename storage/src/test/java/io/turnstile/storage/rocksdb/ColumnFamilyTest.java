@@ -40,8 +40,7 @@ import org.rocksdb.RocksDBException;
 /** Relations that move between column families, with sizes at which a few writes move them. */
 final class ColumnFamilyTest {
   private static final Path NATIVE_DIRECTORY = Path.of("target", "native");
-  private static final StorageSizes SIZES =
-      new StorageSizes(64 << 10, 32 << 10, 32 << 10, 64 << 10, 2 << 10, 128 << 10, Long.MAX_VALUE);
+  private static final StorageSizes SIZES = createSizes(0);
   private static final KeyRange ALL_KEYS = new KeyRange(new byte[] {1}, new byte[] {(byte) 0xFF});
   private static final int NARROW_ID = 20;
   private static final int WIDE_ID = 21;
@@ -85,6 +84,28 @@ final class ColumnFamilyTest {
 
     engine.write(List.of(createRangeDeletion(getKeys(WIDE_ID))), encodeState(0));
     assertThat(findFamilies(engine, WIDE_ID)).containsExactly(Family.DEFAULT);
+  }
+
+  @Test
+  void movesABusyRelationOnlyOutOfALargeDefaultFamily() throws RocksDBException {
+    var random = new Random(1);
+    var settings = new RocksDbSettings(64 << 20, createSizes(200 << 10), _ -> Map.of());
+    try (var otherFactory = new RocksDbEngineFactory(NATIVE_DIRECTORY, 256 << 10, () -> settings)) {
+      RocksDbEngine engine = otherFactory.openDatabase(directory.resolve("shard"), true);
+      for (int i = 0; i < 500; i++) {
+        engine.write(List.of(createPut(BUSY_ID, i % 50, 30, random)), encodeState(i));
+      }
+      assertThat(findFamilies(engine, BUSY_ID)).containsExactly(Family.DEFAULT);
+
+      for (int i = 0; i < 3000; i++) {
+        engine.write(List.of(createPut(NARROW_ID, i, 100, random)), encodeState(i));
+      }
+      engine.flush();
+      for (int i = 0; i < 500; i++) {
+        engine.write(List.of(createPut(BUSY_ID, i % 50, 30, random)), encodeState(i));
+      }
+      assertThat(findFamilies(engine, BUSY_ID)).containsExactly(Family.BUSY);
+    }
   }
 
   @Test
@@ -254,6 +275,18 @@ final class ColumnFamilyTest {
     assertThat(HexFormat.of().formatHex(map.encode())).isEqualTo(hex);
     assertThat(FamilyMap.decode(HexFormat.of().parseHex(hex)).findFamily(createKey(WIDE_ID, 7)))
         .isEqualTo(Family.WIDE);
+  }
+
+  private static StorageSizes createSizes(long minDefaultBytesForBusy) {
+    return new StorageSizes(
+        64 << 10,
+        32 << 10,
+        32 << 10,
+        64 << 10,
+        2 << 10,
+        128 << 10,
+        minDefaultBytesForBusy,
+        Long.MAX_VALUE);
   }
 
   /** Creates a shard with only the default family, which holds a wide table. */

@@ -25,7 +25,7 @@ import org.rocksdb.RocksDBException;
  */
 final class CompressionTest {
   private static final StorageSizes SIZES =
-      new StorageSizes(256 << 10, 4 << 20, 4 << 20, 1 << 20, 4 << 10, 16 << 10, Long.MAX_VALUE);
+      new StorageSizes(256 << 10, 4 << 20, 4 << 20, 1 << 20, 4 << 10, 16 << 10, 0, Long.MAX_VALUE);
   private static final byte[] STATE = {1};
   private static final int TABLE_ID = 20;
   private static final int ROW_COUNT = 4000;

@@ -105,6 +105,7 @@ public final class ShopModelBenchmark {
                 sizes.narrowBaseLevelBytes() / SCALE,
                 HAS_FAMILIES ? sizes.minMoveBytes() / SCALE : Long.MAX_VALUE,
                 HAS_BUSY_FAMILY ? sizes.maxBusyBytes() / SCALE : 1,
+                sizes.minDefaultBytesForBusy() / SCALE,
                 Long.getLong("minTieredBytes", sizes.minTieredBytes()) / SCALE),
             ShopModelBenchmark::getOverrides);
     // The model waits for each compaction, so the pacer would only slow it down.

@@ -35,7 +35,7 @@ import org.rocksdb.SstFileMetaData;
 /** A table of 4 MB, with sizes at which that is large. */
 final class TieredCompactionTest {
   private static final StorageSizes SIZES =
-      new StorageSizes(8 << 20, 32 << 10, 32 << 10, 64 << 10, 4 << 10, 16 << 10, 1 << 20);
+      new StorageSizes(8 << 20, 32 << 10, 32 << 10, 64 << 10, 4 << 10, 16 << 10, 0, 1 << 20);
   private static final byte[] STATE = {1};
   private static final int TABLE_ID = 20;
   private static final int ROW_COUNT = 8000;
