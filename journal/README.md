@@ -122,6 +122,7 @@ decision; [docs/](../docs/) describes the present. Entries on single bugs are in
 - [Table files at 2 TB, and with many tables](table-files.md)
 - [The bytes of a snapshot: packed tokens and dictionaries](stored-bytes.md)
 - [Row pages: often read ranges without RocksDB](row-pages.md)
+- [The store's cost in the first minutes of a sale](sale-storage-cost.md)
 - [Reads of a table that exceeds memory](cold-reads.md)
 - [Where a write of `shop` spends its time](shop-account.md)
 - [Scans over deleted rows](deleted-rows.md)

@@ -40,7 +40,7 @@ My first test for a busy relation scanned it, at doubling intervals. That raised
 So families save background work, and whole filters save reads. By the reference cluster's account of 1.9 ms a write, both together are worth about 0.2 ms: **far from the 1.5 times that was the target.** The rest of a read is decompression and a flat profile;
 [blob files](tiered-compaction.md) would save another quarter.
 
-- **The busy family** does nothing for lookups. It stays for scans: in `SustainedSaleBenchmark` the median scan of seats took 132 to 157 us, against 190 to 242 (two runs each, side by side). The sale's background CPU did not change, and the p99 of its row lookups rose from 120-167 to 198-219 us.
+- **The busy family** does nothing for lookups, and [small shards no longer use it](sale-storage-cost.md). It stays for scans: in `SustainedSaleBenchmark` the median scan of seats took 132 to 157 us, against 190 to 242 (two runs each, side by side). The sale's background CPU did not change, and the p99 of its row lookups rose from 120-167 to 198-219 us.
 - **Memtable filters** gain nothing where a memtable holds a drain or two. With a flush for each 2 GiB of log, reads took 96 us with them and 107 without. Only the wide family has them, since narrow rows are flushed after each drain. [A load showed otherwise](load-cost.md), and the narrow family has one too.
 - **Pinning** is left out. A file with a whole filter can reach a node with far less memory, which could not evict it.
 - **The block cache's checksums** cost an eighth of the reads. RocksDB computes them for each block that it reads, even for the seven of eight that it does not cache, and has no switch for one read. Smaller narrow blocks did not help. They stay.
