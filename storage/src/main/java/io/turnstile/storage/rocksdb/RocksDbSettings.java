@@ -167,7 +167,8 @@ final class RocksDbSettings implements AutoCloseable {
             "bottommost_file_compaction_delay",
             String.valueOf(LAST_LEVEL_REWRITE_DELAY.toSeconds()),
             // About 10 bits for each key and prefix. Beside wide rows, whose size then decides the
-            // flush, the index entries of many drains stay in memory. See journal/load-cost.md.
+            // flush, the index entries of many drains stay in memory. See
+            // journal/column-families.md.
             "memtable_prefix_bloom_size_ratio",
             family == Family.BUSY ? "0" : "0.004",
             "compression",
