@@ -64,10 +64,19 @@ A preparation that fails, or is 50 ms late, is repeated by the applying thread, 
 | A transaction for each table or key range | Not built: a snapshot would show a part of a source's transaction | |
 | Overlap the commit, about 2 µs a row, with the next batch | Not built: that batch would read writes that can still fail | |
 
-These are processor times of single runs on backlogs of 560,000 to 860,000 changes, not alternating, at a load average of 50 to 300. The first version of the encoding never ran:
+These are processor times of single runs on backlogs of 560,000 to 860,000 changes, not alternating, at a load average of 50 to 300.
+The first figure of each of the first two rows ran under a wall-clock profiler, which inflates it, so only those two compare. The first version of the encoding never ran:
 a migrated table has an unused hidden column, which counted as a missing value. Only the profile showed that.
 
 PostgreSQL's subscriber took 17 and 22 µs of processor time for a row. Its sender takes 3.1 to 3.6 µs while the receiver is behind, and 6 to 9 for `pg_recvlogical`. With the commit, Turnstile's serial stage is about 5 µs.
-That suggests twice PostgreSQL's rate on idle cores, but **no run on an idle machine confirms it**. On saturated cores, where the node got about one core, it took 10.3 s against PostgreSQL's 9.3.
+That suggests twice PostgreSQL's rate on idle cores, but **no run has shown it, nor any gain in elapsed time**. On saturated cores the extra threads wait for a processor. `benchmarks/migration.py` with 513 MB, in this order:
+
+| Build | Load average | Changes | Tail, s (processor s) | PostgreSQL's, s | Speed ratio | Copy, s | `pg_dump \| psql`, s |
+|---|---|---|---|---|---|---|---|
+| Handing over | 95 | 525,720 | 4.7 (8.2) | 6.9 | 1.5 | 7.4 | 6.1 |
+| Warming the caches | 120 | 565,305 | 4.7 (9.0) | 7.7 | 1.6 | 8.6 | 6.8 |
+| Handing over | 174 | 304,781 | 5.5 (6.7) | 6.0 | 1.1 | 18.8 | 7.4 |
+
+The hand-over stays on the evidence of the applying thread's processor time alone. Both targets count as missed.
 
 **Tests.** `PrefetcherTest`, `SubscriberTest`, `MigrationFaultTest`, `SubscriptionFormatTest`, `ConnectionStringTest`.
