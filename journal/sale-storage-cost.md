@@ -67,4 +67,13 @@ Two shards, with one scan for twelve transactions:
 
 - Apply still costs 0.04 us a row more than in 0.3.1, and the drain 0.09.
 - On three nodes, the voter mark was 8% of the `peer-log` threads' samples, and the tagged messages 15%. No Java method of the `sql` threads exceeded 2.5%. Neither was changed.
-- [Less inlining and later optimization](compiler-cost.md) may explain why statements cost more on twelve nodes than in 0.3.1. I did not measure that.
+- The twelve nodes were not timed again for this entry.
+
+[Later optimization](compiler-cost.md) costs about 5% in the benchmark's window, a third of it because its compilations fall into that window. It stays, since it saves each joiner about 4 s of C2.
+Three single nodes ran side by side, once, each with a checked sale of 3,700 txn/s, the share of one of twelve. CPU time in us, from 45 to 65 s and from 65 to 85 s:
+
+| Compiler settings | All threads | `sql` | `peer-log` | C2 |
+|---|---|---|---|---|
+| **The launcher's** | 300, 329 | 137, 141 | 48, 54 | 16, 14 |
+| The JVM's thresholds | 285, 311 | 134, 141 | 46, 51 | 12, 8 |
+| The JVM's thresholds and inlining, as in 0.3.1 | 289, 322 | 130, 137 | 44, 52 | 21, 16 |
