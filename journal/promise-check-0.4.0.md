@@ -76,6 +76,20 @@ process that had just started or already exited, and other tables on the migrati
 `cutover --back`, which gives 1 and says that it is done. One run ended when a connection of its final check timed out after 4 s, and four were
 omitted or cut by a deadline. Runs without a complete check are not counted.
 
+## The last changes
+
+A second model that had written none of them read the changes to consensus, the log, storage, locking, the tail and the join from 119340532 to 361cdf200. It found no loss or wrong answer.
+
+| Subject | Check | Result |
+|---|---|---|
+| Row pages loaded at a start | 174,534 strict range reads against 52,134 acknowledged writes and 91 `TRUNCATE`s or `DROP`s, over 19 starts of replicas with 512 MiB or 1 GiB: new, stopped, killed or with a damaged table file | All equal |
+| Consensus and the gate | 2,000 further seeds; three fixes removed in turn | No violation; each fix's test fails without it |
+| The simulated operator | 500 seeds with `UNUSED_VOTER_MARK` | **Slightly less strict:** one `liveness` violation before, none now. If the node's own start record commits during a needless wait, the mark counts as unverifiable. Two tests still detect the defect |
+| Moves from a late parent | Simulated with three and five voters, and with three zones | No cycle or lasting zone crossing. After minutes of late followers, a parent's pause put up to 9 of 29 replicas on the sequencer, and the test of that rule moved no replica. Removed in 5cb54d0bc |
+| Prefaulting and the compaction ramp | 6.8 million rows in 40 s on three voters with 3 GiB, one of them killed and restarted | No election; longest collection 28 ms, longest small write 0.23 s |
+| The cursors' share of memory | Idle cursors that had sorted 2,000 rows | **[Sort buffers bypassed it](query-spilling.md)**, so 67 cursors failed all other sorts. Fixed in ed68231de |
+| Index builds and `DROP SCHEMA` | A paused holder of advisory locks; a role's 20 open transactions; 240 concurrent drops | As documented. Two open transactions that drop different schemas conflict, with `40001` |
+
 ## Not covered
 
 - The user's scale: the data was at most 110 MiB and the rate about 1,000 txn/s or less, on one machine.
