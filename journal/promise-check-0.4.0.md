@@ -87,6 +87,8 @@ A second model that had written none of them read the changes to consensus, the 
 | The simulated operator | 500 seeds with `UNUSED_VOTER_MARK` | **Slightly less strict:** one `liveness` violation before, none now. If the node's own start record commits during a needless wait, the mark counts as unverifiable. Two tests still detect the defect |
 | Moves from a late parent | Simulated with three and five voters, and with three zones | No cycle or lasting zone crossing. After minutes of late followers, a parent's pause put up to 9 of 29 replicas on the sequencer, and the test of that rule moved no replica. Removed in 5cb54d0bc |
 | Prefaulting and the compaction ramp | 6.8 million rows in 40 s on three voters with 3 GiB, one of them killed and restarted | No election; longest collection 28 ms, longest small write 0.23 s |
+| Paired flushes and moves to the busy family | A shard of 135 MiB on nodes with 1 or 2 GiB; six kills and a join while tables moved. Then `power_loss` on three nodes with 1 MiB of data | 2,041 reads and all final rows equal; no violation in 26,139 commits |
+| A subscription's read-ahead | 1.85 million changes in three backlogs, with `TRUNCATE`, `ADD COLUMN`, changed keys and TOAST values; six kills of the applying node | All tables equal PostgreSQL's |
 | The cursors' share of memory | Idle cursors that had sorted 2,000 rows | **[Sort buffers bypassed it](query-spilling.md)**, so 67 cursors failed all other sorts. Fixed in ed68231de |
 | Index builds and `DROP SCHEMA` | A paused holder of advisory locks; a role's 20 open transactions; 240 concurrent drops | As documented. Two open transactions that drop different schemas conflict, with `40001` |
 
