@@ -61,6 +61,16 @@ final class SequenceFenceTest {
   }
 
   @Test
+  void failedCallsOnAnExhaustedSequenceDoNotConflictWithItsRestart() {
+    database.query("CREATE SEQUENCE s MAXVALUE 9");
+    database.query("SELECT setval('s', 9)");
+    setter.execute("BEGIN; ALTER SEQUENCE s RESTART");
+    assertThat(database.tryExecute("SELECT nextval('s')").sqlState()).isEqualTo("2200H");
+    assertThat(setter.execute("COMMIT").sqlState()).isEmpty();
+    assertThat(takeValues(1)).isEqualTo("1");
+  }
+
+  @Test
   void blockMovesASequenceBackOverItsOwnValues() {
     database.query("CREATE SEQUENCE s");
     setter.execute("BEGIN; SELECT nextval('s') FROM generate_series(1, 20); SELECT setval('s', 5)");

@@ -90,13 +90,14 @@ public final class SequenceAccess {
         counters.discardOvertakenBlocks(counterId, context);
       }
     }
+    long usableCount = sequence.getUsableCount();
+    // Without a usable value the call fails, and a reservation would only conflict with a restart.
     Long value =
         sequence.getValue(
-            counters.allocate(
-                counterId,
-                sequence.parameters().getMinBlockSize(),
-                sequence.getUsableCount(),
-                context));
+            usableCount == 0
+                ? 0
+                : counters.allocate(
+                    counterId, sequence.parameters().getMinBlockSize(), usableCount, context));
     if (shouldFollowOtherNodes) {
       lastValuesByCounterId.put(counterId, value);
     }
