@@ -35,7 +35,7 @@ and leftover slots.
 | Each of the three kills at each of the 31 steps of `cutover --reverse` and the 22 of `--back`: 231 faults in 92 round trips | All passed. |
 | In 8 of them, kills during the copy and a backlog, under key changes, large values, truncations and a table without a key | All rows were equal. |
 | 21 rounds of 40 s with three `COPY` clients and kills of one or all nodes; violated keys and constraints, and conflicting writers | Each load was whole or absent as its client was told, and `verify` passed. |
-| Reading the code | [A false report of success](bugs/cutover-after-interrupted-return.md), and [`nextval` on the closed side](bugs/migration-nextval.md) |
+| Reading the code | [A false report of success](bugs/cutover-after-interrupted-return.md), and [repeated values of `nextval`](bugs/migration-nextval.md) |
 
 One further run reported extra rows. The writers of an earlier run were still connected, and the sums agreed once they had stopped.
 

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.cli.TestCluster.CommandResult;
 import io.turnstile.server.SecretsDirectory;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.workload.Queries;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -230,13 +229,44 @@ final class MigrateCommandTest {
   }
 
   @Test
-  void sideThatRejectsWritesReturnsNoSequenceValueOfTheOther() throws Exception {
+  void onlyTheSideThatAcceptsWritesReturnsSequenceValues() throws Exception {
+    Queries.execute(source, "CREATE SEQUENCE app.down INCREMENT -50 CACHE 20");
+    List<String> values = new ArrayList<>();
     runMigration("start").assertSuccess();
-    runMigration("cutover").assertSuccess();
-    String statement = "SELECT nextval('app.t_id_seq')";
-    List<String> postgresValues = query(source, statement);
-    List<String> turnstileValues = query(target, statement);
-    KnownIssue.expectFailure(() -> assertThat(postgresValues).isNotEqualTo(turnstileValues));
+    takeSequenceValues(source, target, values);
+    try (Connection user = postgres.connect()) {
+      user.setAutoCommit(false);
+      values.addAll(query(user, "SELECT nextval('app.t_id_seq')"));
+      // It times out at the second sequence, so it must open the first again.
+      assertThat(runMigration("cutover", "--max-pause=2s").output()).contains("abandoned");
+    }
+    takeSequenceValues(source, target, values);
+    runMigration("cutover", "--reverse").assertSuccess();
+    takeSequenceValues(target, source, values);
+    try (Connection user = postgres.connect()) {
+      user.setAutoCommit(false);
+      Queries.execute(user, "ALTER SEQUENCE app.t_id_seq NO CYCLE");
+      assertThat(runMigration("cutover", "--back", "--max-pause=2s").output())
+          .contains("abandoned");
+    }
+    takeSequenceValues(target, source, values);
+    runMigration("cutover", "--back").assertSuccess();
+    takeSequenceValues(source, target, values);
+    assertThat(values).doesNotHaveDuplicates();
+  }
+
+  private static void takeSequenceValues(Connection open, Connection closed, List<String> output)
+      throws SQLException {
+    for (String name : List.of("app.t_id_seq", "app.down")) {
+      String statement = "SELECT nextval('" + name + "')";
+      output.addAll(query(open, statement));
+      assertThatThrownBy(() -> query(closed, statement))
+          .isInstanceOfSatisfying(
+              SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("2200H"));
+    }
+    assertThatThrownBy(() -> Queries.execute(closed, "INSERT INTO app.t DEFAULT VALUES"))
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("25006"));
   }
 
   @Test

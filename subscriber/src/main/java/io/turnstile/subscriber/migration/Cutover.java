@@ -67,12 +67,13 @@ public final class Cutover {
         Migration.formatAccessChange(
             listCopiedTables().stream().filter(table -> !readOnlyTables.contains(table)).toList(),
             "READ ONLY"));
+    new ServerSequences(turnstile).closeSequences(postgres.listSequences());
     if (options.shouldCompareRows()) {
       compareRows();
     }
     reverseAddress.ifPresent(address -> reverseStream.prepare(address, tables));
     // This finds a sequence that cannot be set before the pause does.
-    postgres.copySequencesTo(turnstile);
+    turnstile.execute("BEGIN;" + formatSequenceOpening() + "ROLLBACK");
     if (!options.waitForShortLag(turnstile, migration::readPostgresLsn)) {
       throw createTimeout("--timeout");
     }
@@ -81,7 +82,6 @@ public final class Cutover {
     Deadline pause = Deadline.startTimeout(options.maxPause());
     fence.close(pause);
     long barrier = migration.readPostgresLsn();
-    postgres.copySequencesTo(turnstile);
     if (!tables.equals(requireCopiedTables())) {
       throw new MigrationException("the tables of PostgreSQL have changed during the cutover");
     }
@@ -134,14 +134,23 @@ public final class Cutover {
     }
   }
 
+  private String formatSequenceOpening() {
+    return new ServerSequences(turnstile).formatOpening(new ServerSequences(postgres).readStates())
+        + ServerSequences.REMOVAL_STATEMENT;
+  }
+
   private void decide(long barrier) {
+    String sequenceOpening = formatSequenceOpening();
     turnstile.execute("BEGIN");
     if (!turnstile.hasRows(
         "pg_stat_subscription WHERE subname = '%s' AND stop_lsn = '%s'"
             .formatted(NAME, UnsignedValues.formatLsn(barrier)))) {
       throw new MigrationException("subscription " + NAME + " was changed during the cutover");
     }
-    turnstile.execute(Migration.formatAccessChange(listCopiedTables(), "READ WRITE") + "COMMIT");
+    turnstile.execute(
+        sequenceOpening
+            + Migration.formatAccessChange(listCopiedTables(), "READ WRITE")
+            + "COMMIT");
   }
 
   /** Undoes an unfinished cutover, if there is one. Returns false if Turnstile accepts writes. */

@@ -7,6 +7,7 @@ import io.turnstile.subscriber.migration.MigrationException.Kind;
 import io.turnstile.subscriber.source.SourceSnapshot;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -73,7 +74,9 @@ public final class CutoverBack {
                         Math.max(1, pause.getRemainingTime().toMillis()),
                         Migration.formatAccessChange(tables, "READ ONLY"))));
     long barrier = readTurnstileLsn();
-    turnstile.copySequencesTo(postgres);
+    var sequences = new ServerSequences(turnstile);
+    Migration.repeatUntilDone(pause, () -> sequences.closeSequences(turnstile.listSequences()));
+    String opening = fence.formatOpening(sequences.readStates());
     if (!Migration.waitUntil(pause, () -> Migration.hasApplied(postgres, barrier))) {
       throw createTimeout("--max-pause");
     }
@@ -84,8 +87,8 @@ public final class CutoverBack {
     }
     // The commit also flushes the subscription's, which are asynchronous.
     postgres.execute(
-        "SET LOCAL synchronous_commit = on; ALTER SUBSCRIPTION %s DISABLE; %s"
-            .formatted(NAME, PostgresFence.OPEN_STATEMENT));
+        "SET LOCAL synchronous_commit = on; SET LOCAL lock_timeout = %d; ALTER SUBSCRIPTION %s DISABLE; %s"
+            .formatted(Math.max(1, pause.getRemainingTime().toMillis()), NAME, opening));
     migration.printLine("Writes were stopped for " + pause.getElapsedTime().toMillis() + " ms");
   }
 
@@ -106,7 +109,10 @@ public final class CutoverBack {
     if (!fence.isClosed()) {
       return false;
     }
-    turnstile.execute(Migration.formatAccessChange(migration.listReadOnlyTables(), "READ WRITE"));
+    turnstile.execute(
+        new ServerSequences(turnstile).formatOpening(Map.of())
+            + ServerSequences.REMOVAL_STATEMENT
+            + Migration.formatAccessChange(migration.listReadOnlyTables(), "READ WRITE"));
     return true;
   }
 
@@ -118,6 +124,8 @@ public final class CutoverBack {
               + NAME
               + " CASCADE");
     }
+    // The saved sequence states are outdated once PostgreSQL writes.
+    turnstile.execute(ServerSequences.REMOVAL_STATEMENT);
     new ReverseStream(migration).remove();
   }
 

@@ -132,6 +132,9 @@ public final class MigrationCheck {
         "needs a primary key without generated columns, or REPLICA IDENTITY FULL; its updates cannot otherwise be replicated");
     addTableProblems("c.relpersistence = 'u'", "is unlogged, so its changes cannot be read");
     addTableProblems("NOT pg_has_role(c.relowner, 'USAGE')", "belongs to another user");
+    postgres
+        .listRelations("c.relkind = 'S' AND NOT pg_has_role(c.relowner, 'USAGE')")
+        .forEach(sequence -> problems.add("sequence " + sequence + " belongs to another user"));
   }
 
   private void printNotices() {

@@ -64,6 +64,7 @@ public final class MigrationStart {
           "PostgreSQL has the slot %s. If no other migration uses it, drop it with pg_drop_replication_slot."
               .formatted(NAME));
     }
+    new ServerSequences(turnstile).closeSequences(postgres.listSequences());
     Set<String> partitioned = Set.copyOf(postgres.listRelations("c.relkind = 'p'"));
     postgres.execute(
         "DROP PUBLICATION IF EXISTS %s; CREATE PUBLICATION %<s FOR TABLE %s WITH (publish_via_partition_root)"

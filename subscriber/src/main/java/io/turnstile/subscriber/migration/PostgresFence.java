@@ -4,11 +4,12 @@ import static io.turnstile.subscriber.migration.Migration.NAME;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import java.util.Map;
 
 /**
  * Rejects the application's writes in PostgreSQL, with a statement trigger on each table. Unlike a
  * setting, it applies to open sessions and to superusers. Reads continue, and so do the writes of a
- * subscription, which fire no such trigger.
+ * subscription, which fire no such trigger. The {@link ServerSequences} close and open with it.
  */
 record PostgresFence(Server postgres) {
   private static final String FUNCTION =
@@ -17,8 +18,11 @@ record PostgresFence(Server postgres) {
   private static final String REJECTION =
       "RAISE read_only_sql_transaction USING MESSAGE = 'this database has moved to Turnstile'";
 
-  /** Takes no lock on any table, and can be part of a transaction. */
-  static final String OPEN_STATEMENT = FUNCTION.formatted("RETURN NULL");
+  /** Returns statements for one transaction. They lock no table of the application. */
+  String formatOpening(Map<String, ServerSequences.State> sequenceStates) {
+    return new ServerSequences(postgres).formatOpening(sequenceStates)
+        + FUNCTION.formatted("RETURN NULL");
+  }
 
   boolean isClosed() {
     return postgres.hasRows(
@@ -27,41 +31,48 @@ record PostgresFence(Server postgres) {
   }
 
   /**
-   * Returns once every write has committed and is flushed. Each trigger waits for its table's
-   * writers in a transaction of its own, so it holds no lock that could deadlock with them.
+   * Returns once every write has committed and is flushed. Each trigger and sequence waits for its
+   * users in a transaction of its own, so it holds no lock that could deadlock with them.
    */
   void close(Deadline deadline) {
     var tables = postgres.listRelations("c.relkind IN ('r', 'p')");
-    postgres.execute(
-        "CREATE SCHEMA IF NOT EXISTS %s; %s".formatted(NAME, FUNCTION.formatted(REJECTION)));
+    postgres.execute(ServerSequences.formatPreparation() + FUNCTION.formatted(REJECTION));
     // PostgreSQL cancels an autovacuum only after this timeout, which only a superuser can lower.
     postgres.execute(
         "SELECT set_config('deadlock_timeout', '20ms', false) WHERE current_setting('is_superuser')::bool");
     for (String table : tables) {
-      try {
-        postgres.execute(
-            """
-            SET LOCAL synchronous_commit = %s; SET LOCAL lock_timeout = %d;
-            CREATE OR REPLACE TRIGGER %s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
-            EXECUTE FUNCTION %3$s.check_write()"""
-                .formatted(
-                    table.equals(tables.getLast()) ? "on" : "off",
-                    Math.max(1, deadline.getRemainingTime().toMillis()),
-                    NAME,
-                    table));
-      } catch (SqlException e) {
-        throw e.getState() == SqlState.LOCK_NOT_AVAILABLE
-            ? new MigrationException(
-                MigrationException.Kind.TIMEOUT,
-                "a writer or a vacuum of " + table + " has outlasted --max-pause")
-            : e;
-      }
+      executeStep(
+          """
+          CREATE OR REPLACE TRIGGER %s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
+          EXECUTE FUNCTION %1$s.check_write()"""
+              .formatted(NAME, table),
+          "a writer or a vacuum of " + table,
+          deadline);
+    }
+    // The writers have ended, so none of them fails at a sequence.
+    for (String closing : new ServerSequences(postgres).formatClosings(postgres.listSequences())) {
+      executeStep(closing, "a transaction that has used a sequence", deadline);
+    }
+    // This commit flushes the earlier ones.
+    postgres.execute("SET LOCAL synchronous_commit = on; " + FUNCTION.formatted(REJECTION));
+  }
+
+  private void executeStep(String statements, String blocker, Deadline deadline) {
+    try {
+      postgres.execute(
+          "SET LOCAL synchronous_commit = off; SET LOCAL lock_timeout = %d; %s"
+              .formatted(Math.max(1, deadline.getRemainingTime().toMillis()), statements));
+    } catch (SqlException e) {
+      throw e.getState() == SqlState.LOCK_NOT_AVAILABLE
+          ? new MigrationException(
+              MigrationException.Kind.TIMEOUT, blocker + " has outlasted --max-pause")
+          : e;
     }
   }
 
   void open() {
     if (isClosed()) {
-      postgres.execute(OPEN_STATEMENT);
+      postgres.execute(formatOpening(Map.of()));
     }
   }
 

@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +21,9 @@ final class Server implements AutoCloseable {
   static final String USER_RELATIONS =
       """
       pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-        AND n.nspname !~ '^(pg_|information_schema$)' AND c.oid NOT IN (
-          SELECT objid FROM pg_depend WHERE deptype = 'e' AND classid = 'pg_class'::regclass)""";
-
-  private static final int SEQUENCES_PER_QUERY = 200;
+        AND n.nspname !~ '^(pg_|information_schema$|%s$)' AND c.oid NOT IN (
+          SELECT objid FROM pg_depend WHERE deptype = 'e' AND classid = 'pg_class'::regclass)"""
+          .formatted(Migration.NAME);
 
   private final String name;
   private final Connector connector;
@@ -140,29 +138,8 @@ final class Server implements AutoCloseable {
     return missing.stream().map(object -> object + " does not exist in " + other.name).toList();
   }
 
-  private List<String> listSequences() {
+  List<String> listSequences() {
     return listRelations("c.relkind = 'S'");
-  }
-
-  /** Makes each sequence of {@code other} continue after every value that a session has here. */
-  void copySequencesTo(Server other) {
-    List<String> names = listSequences();
-    for (int start = 0; start < names.size(); start += SEQUENCES_PER_QUERY) {
-      String reads =
-          names.subList(start, Math.min(names.size(), start + SEQUENCES_PER_QUERY)).stream()
-              .map(
-                  name ->
-                      "SELECT %s, last_value, is_called FROM %s;"
-                          .formatted(Identifiers.quoteLiteral(name), name))
-              .collect(Collectors.joining());
-      other.execute(
-          queryRows(reads).stream()
-              .map(
-                  row ->
-                      "SELECT setval(%s, %s, '%s');"
-                          .formatted(Identifiers.quoteLiteral(row.get(0)), row.get(1), row.get(2)))
-              .collect(Collectors.joining()));
-    }
   }
 
   /** {@code row} begins with a schema's name and a relation's. */
