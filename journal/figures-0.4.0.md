@@ -15,6 +15,16 @@ Runs are in their order, and versions alternated unless stated. 0.3.1 is `21cfe4
 
 The pairs' ratios are 0.65, 0.61 and 0.59. The snapshot's size accounts for 0.85. I did not keep the time to capacity of these runs.
 
+A second series, against the baseline `aff74a2`, got a busy host and ended after three runs. **It gives no comparison:** the stolen times differ tenfold, and my summary script does not exist in the baseline, so I lost its times to serve.
+
+| Version | Stolen | Time to serve | Write p99, during over before | Slowest second | Refused writes | Missing or repeated |
+|---|---|---|---|---|---|---|
+| `aff74a2` | 875 | Not kept | 313 | 0.00 | 0 | 0 |
+| `4783bc49`; **failed** | 2,221, or 28% | 62.4 s | 183 (30.3 s over 166 ms) | 0.34 | 105,762 | 0 |
+| `aff74a2` | 205 | Not kept | 405 | 0.02 | 0 | 0 |
+
+In the failed run the sale made 8,600 txn/s during the joins and 10,800 after them, and its backlog reached the timeout of 30 s. Its median latency was already 48 ms before the joins, against 5 ms above.
+
 ## CPU for a transaction
 
 `benchmarks/transaction_cpu.py --warmup-seconds 40 --seconds 20`: twelve nodes, TLS, closed loop, checked. `interactive` had 35 and 15 s.
