@@ -92,7 +92,10 @@ def read_received_bytes(directory, time):
 
 
 def print_time_series(report, joiner_directories):
-    """Prints each second of the sale. A joiner's progress is its share of the bytes received."""
+    """Prints each second of the sale. A joiner's progress is its share of the bytes received.
+
+    There is no throughput: a second's count includes the writes that are still waiting.
+    """
     start_time, end_time = report["windows"]["during"]["range"].values()
     serve_seconds = report["joins"]["joinerSeconds"]
     received_bytes = [
@@ -108,7 +111,7 @@ def print_time_series(report, joiner_directories):
             sample = {
                 "second": second,
                 "window": "DURING" if start_time <= time < end_time else "OTHER",
-                "load": {"writeLatency": latency, "writesPerSecond": latency["count"]},
+                "load": {"writeLatency": latency},
                 "joinerFractions": [sum(x[: max(0, second)]) / sum(x) for x in received_bytes],
             }
             print(json.dumps(sample))

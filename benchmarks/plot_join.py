@@ -28,14 +28,15 @@ def get_latencies(samples, percentile_name):
 
 
 def plot_run(axes, samples, label, color):
-    progress_axes, latency_axes, throughput_axes = axes
+    progress_axes, latency_axes = axes[:2]
     seconds = [sample["second"] for sample in samples]
     for index, fractions in enumerate(zip(*(sample["joinerFractions"] for sample in samples))):
         percentages = [100 * fraction for fraction in fractions]
         progress_axes.plot(seconds, percentages, color=color, alpha=0.5, linewidth=1, label=None if index else label)
     latency_axes.plot(seconds, get_latencies(samples, "p99Millis"), color=color, label=f"{label} p99")
     latency_axes.plot(seconds, get_latencies(samples, "p50Millis"), color=color, linestyle="--", label=f"{label} p50")
-    throughput_axes.plot(seconds, [sample["load"]["writesPerSecond"] for sample in samples], color=color)
+    for throughput_axes in axes[2:]:
+        throughput_axes.plot(seconds, [sample["load"]["writesPerSecond"] for sample in samples], color=color)
     join_end = max((sample["second"] for sample in samples if sample["window"] == "DURING"), default=0)
     for subplot in axes:
         subplot.axvspan(0, join_end, color=color, alpha=0.07, linewidth=0)
@@ -46,10 +47,12 @@ def main():
     parser.add_argument("time_series", type=Path, nargs="+", help="one file for each run; its stem is the label")
     parser.add_argument("--output", type=Path, required=True, help="a .png or .svg file")
     parser.add_argument("--title", default="")
+    parser.add_argument("--no-throughput", action="store_true", help="for the output of account_time.py")
     arguments = parser.parse_args()
 
     pyplot.rcParams["text.parse_math"] = False
-    figure, axes = pyplot.subplots(3, 1, sharex=True, figsize=(9, 7), layout="constrained")
+    row_count = 2 if arguments.no_throughput else 3
+    figure, axes = pyplot.subplots(row_count, 1, sharex=True, figsize=(9, 1 + 2 * row_count), layout="constrained")
     for index, path in enumerate(arguments.time_series):
         try:
             plot_run(axes, read_samples(path), path.stem, f"C{index}")
@@ -60,8 +63,9 @@ def main():
     axes[1].set(ylabel="write latency, ms", yscale="log")
     axes[1].yaxis.set_major_formatter("{x:g}")
     axes[1].yaxis.set_minor_formatter(matplotlib.ticker.LogFormatter(minor_thresholds=(2, 0.5)))
-    axes[2].set(ylabel="writes per second", xlabel="seconds since the joiners started")
-    axes[2].set_ylim(0, axes[2].get_ylim()[1] * 1.1)
+    axes[-1].set(xlabel="seconds since the joiners started")
+    for subplot in axes[2:]:
+        subplot.set(ylabel="writes per second", ylim=(0, subplot.get_ylim()[1] * 1.1))
     for subplot in axes:
         subplot.grid(alpha=0.3)
     for subplot in axes[:2]:

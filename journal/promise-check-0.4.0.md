@@ -92,6 +92,11 @@ A second model that had written none of them read the changes to consensus, the 
 | The cursors' share of memory | Idle cursors that had sorted 2,000 rows | **[Sort buffers bypassed it](query-spilling.md)**, so 67 cursors failed all other sorts. Fixed in ed68231de |
 | Index builds and `DROP SCHEMA` | A paused holder of advisory locks; a role's 20 open transactions; 240 concurrent drops | As documented. Two open transactions that drop different schemas conflict, with `40001` |
 
+## The final code
+
+At `9d8027a8`, which has the last change of code, the first tester's ten main scenarios passed again: skipped fsyncs as a planted fault, power loss, mixed versions, joins with and without faults, partitions, a zone's loss,
+a starved leader, overlapping faults and a migration. Only their author has injected faults aimed at the [closed sequences](bugs/migration-nextval.md) of a migration.
+
 ## Not covered
 
 - The user's scale: the data was at most 110 MiB and the rate about 1,000 txn/s or less, on one machine.

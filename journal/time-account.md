@@ -122,7 +122,7 @@ In mid-copy a joiner receives 346 MB/s on 3.0 busy and 0.5 stolen cores: the tun
 
 ## Third account: `852b7d5e`, two runs
 
-These alternated with 0.3.1 on the second set of machines; [the manual](../docs/benchmarks.md#twenty-joins-during-the-sale) has all seven runs.
+These alternated with 0.3.1 on the second set of machines; that release took 37.0, 31.4 and 27.4 s, and two runs of `45143dc3` took 26.5 and 24.2 s.
 
 | | Run 1 | Run 2 |
 |---|---|---|
@@ -139,14 +139,6 @@ These alternated with 0.3.1 on the second set of machines; [the manual](../docs/
 | Why the last was last | Its host withheld 1.05 cores, against 0.42 | Its host withheld 0.75 cores, against 0.37 |
 | A write during the joins: p50, p99 | 7.0, 848 ms | 11.5, 346 ms |
 | The same beside plain TCP | 7.5, 4,719 ms | 7.0, 1,016 ms |
-
-## What stands in the way
-
-The last joiner takes 1.6 to 2.1 times the limit, and the typical one 1.5 to 1.7 times. Against 0.3.1 the typical joiner gained 15%, and **that is about the 15% by which the snapshot shrank**: the rate in MB/s has hardly moved.
-
-- **Processors.** The limit leaves a joiner two of its four cores, and needs 4.2 CPU seconds for a GB. A join needs 10, of which 4.5 are the tunnels'. Even without compilers, the log and the benchmark, TLS and the writes would leave it near 1.25 times the limit.
-- **Slow hosts.** They make the whole tail, and a replica's work cannot move. An operator who needs twenty by a deadline can start 22.
-- **Capacity.** A new replica's first seconds are [short of processors](warm-up.md) too, and 6 to 14 of twenty carried their share within the window.
 
 ## Questions for the final runs
 
@@ -193,3 +185,40 @@ It ran without TLS and at `READ COMMITTED`, with the writers on the primary's ma
 | 4,000 | 192 | 15.2 GB | 106.8, 123.0, **138.8 s** | 10, 21 ms |
 
 Against 27.9 to 32.0 s, its best run takes 3.1 to 3.5 times as long, at a tenth of the load. Its files are 2.3 times as large. The earlier 162 to 167 s, with four cores for each source, overstated the gap.
+
+## Final account: `00f991d8`
+
+Three runs alternated with 0.3.1 on a fourth set of machines; [the manual](../docs/benchmarks.md#twenty-joins-during-the-sale) has all six. The existing nodes lost one to two cores on average to their hosts, and some lost five.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Time to serve; limit | **69.8; 17.0 s** | **46.0; 17.8 s** | **47.3; 18.2 s** |
+| Process start ends: half, 90%, last | 1.4, 2.3, 3.0 s | 1.3, 2.3, 3.5 s | 1.2, 1.6, 2.2 s |
+| Copy ends | 25.9, 41.9, 68.1 s | 25.0, 34.5, 45.2 s | 23.8, 28.1, 46.5 s |
+| Catch-up ends | 26.1, 43.4, 69.6 s | 25.1, 35.2, 45.9 s | 24.0, 28.4, 47.2 s |
+| First read | 26.2, 43.8, 69.8 s | 25.2, 35.3, 46.0 s | 24.1, 28.5, 47.3 s |
+| Why the last was last | It waited for its disk 76% of the time | Its host withheld 2.0 of four cores | It waited for its disk 65% of the time |
+
+In run 3, the first eighteen spent 29% of their cores in the tunnels, 39% in Java, 11% waiting for the host, 2% for the disk and 19% idle, until the eighteenth served.
+The typical joiner took 1.3 to 1.5 times the limit, and 8 to 33% less than with 0.3.1. **The last one shows no gain:** in all six runs it had a stalled disk or stolen cores.
+
+**Two of the three runs refused writes,** as did one of 0.3.1. In run 1 the backlog was 9 s before the joiners started; in run 3 the timeouts began after the joins. Both times, they were on the one or two nodes that had lost four to 5.5 of their eight cores:
+64 writers carry 3,333 txn/s only while a write takes under 19 ms. Whether 0.4.0 falls behind sooner than 0.3.1 on such a host is **not settled**. Its control had the higher p99 in five of six alternating pairs, here and in the third account.
+
+## Kills in mid-copy
+
+The sequencer was killed 11 s into the joins, on the same machines, and restarted 5 s later. Its successor was elected 0.14 s after the kill. Half of the joiners served after 26.9 s and the last after 63.1 s, and the sources uploaded 1.04 copies.
+Nothing was refused, missing or repeated; 114 outcomes were unknown. The hosts had put the sale 10 s behind in the control, so the latencies say nothing about the kill.
+
+A mistake in my script first killed **all twelve nodes** at once, 11 s into the joins, and restarted them 5 s later. All twenty joiners still finished, after 40 to 95 s, and the sources uploaded 2.4 copies.
+No acknowledged write was missing or repeated on the 32 nodes. 1,244 outcomes were unknown, and 66,117 writes timed out during the joins, in the backlog.
+
+An earlier form of the [timeout rule](failure-detection.md) gave these slowest writes on other nodes: 270 to 281 ms after a kill of the sequencer, 215 to 371 ms when it was frozen, 201 ms when cut off, and 578 ms when it received nothing.
+
+## What stands in the way
+
+On steady hosts the last joiner takes 1.4 to 1.7 times the limit; on overloaded ones up to four times. Against 0.3.1 the typical joiner gains **about the 15% by which the snapshot shrank**: the rate in MB/s has hardly moved.
+
+- **Processors.** The limit leaves a joiner two of its four cores, and needs 4.2 CPU seconds for a GB. A join needs 10, of which 4.5 are the tunnels'. Even without compilers, the log and the benchmark, TLS and the writes would leave it near 1.25 times the limit.
+- **Slow hosts and disks.** They make the whole tail, and a replica's work cannot move. An operator who needs twenty by a deadline can start 24.
+- **Capacity.** A strict read needs a round of read indexes and the tail's hop, 10 ms here, so 64 readers have little left to drain a backlog with. 5 to 10 of twenty carried their share within the window, against 0 or 1 with 0.3.1.
