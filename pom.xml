@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.turnstile</groupId>
   <artifactId>turnstile</artifactId>
-  <version>0.4.0</version>
+  <version>0.4.1</version>
   <packaging>pom</packaging>
   <description>A replicated multi-writer transactional database that speaks the PostgreSQL protocol</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.turnstile</groupId>
     <artifactId>turnstile</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1</version>
   </parent>
   <artifactId>turnstile-consensus</artifactId>
   <description>Raft on the change log, the recovery gate and the choice of voters</description>

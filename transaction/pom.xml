@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.turnstile</groupId>
     <artifactId>turnstile</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1</version>
   </parent>
   <artifactId>turnstile-transaction</artifactId>
   <description>Snapshots, read and write sets, refresh and the commit client</description>

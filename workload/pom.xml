@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.turnstile</groupId>
     <artifactId>turnstile</artifactId>
-    <version>0.4.0</version>
+    <version>0.4.1</version>
   </parent>
   <artifactId>turnstile-workload</artifactId>
   <description>Ticket-sale load generator, history checker and fault driver</description>

@@ -8,6 +8,9 @@ public record ClusterVersion(int number) implements Comparable<ClusterVersion> {
   /** Release 0.4.0. The data of earlier releases counts as this version. */
   public static final ClusterVersion FIRST = new ClusterVersion(1);
 
+  /** Release 0.4.1. */
+  public static final ClusterVersion SECOND = new ClusterVersion(2);
+
   public static ClusterVersion max(ClusterVersion first, ClusterVersion second) {
     return first.isAtLeast(second) ? first : second;
   }

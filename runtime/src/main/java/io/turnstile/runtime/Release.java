@@ -15,7 +15,7 @@ public record Release(String name, ClusterVersion minVersion, ClusterVersion max
       new Release(
           Objects.requireNonNullElse(Release.class.getPackage().getImplementationVersion(), ""),
           ClusterVersion.FIRST,
-          ClusterVersion.FIRST);
+          ClusterVersion.SECOND);
 
   /** For a member that has not registered since release 0.3.1. */
   public static final Release UNKNOWN = new Release("", ClusterVersion.FIRST, ClusterVersion.FIRST);
