@@ -35,13 +35,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Opens what each release wrote; see {@code src/test/fixtures/generate}. */
 @ParameterizedClass
-@CsvSource({"0.1.0, 32000", "0.2.0, 15390", "0.3.0, 16390", "0.3.1, 19390"})
+@CsvSource({"0.1.0, 32000", "0.2.0, 15390", "0.3.0, 16390", "0.3.1, 19390", "0.4.0, 18590"})
 @Execution(ExecutionMode.CONCURRENT)
 final class ReleasedDataTest {
   private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures").toAbsolutePath();
 
   /** The fixtures of a release also have the schemas of all earlier ones. */
-  private static final List<String> RELEASES = List.of("0.1.0", "0.2.0", "0.3.0", "0.3.1");
+  private static final List<String> RELEASES = List.of("0.1.0", "0.2.0", "0.3.0", "0.3.1", "0.4.0");
 
   private static final List<String> START_FLAGS = List.of("--memory", "768MiB");
 
@@ -68,6 +68,7 @@ final class ReleasedDataTest {
               cluster.getClient().getStatus(cluster.getNode(3).getHttpAddress()).copyRestartCount())
           .isZero();
       checkRows(cluster, "stopped");
+      checkSlot(cluster);
       checkWrites(cluster);
     }
   }
@@ -83,14 +84,20 @@ final class ReleasedDataTest {
         LocalCluster cluster = createCluster(recordedBasePort)) {
       startNodes(cluster);
       checkRows(cluster, "killed");
-      waitUntilLogged(cluster, "Upgrading the layout");
+      boolean hasOldIndexes = !listSchemaReleases().contains("0.4.0");
+      if (hasOldIndexes) {
+        waitUntilLogged(cluster, "Upgrading the layout");
+      }
       for (LocalNode node : cluster.getNodes()) {
         node.kill();
       }
       startNodes(cluster);
       checkRows(cluster, "killed");
-      waitUntilLogged(cluster, "No index awaits an upgrade");
-      checkRows(cluster, "killed");
+      if (hasOldIndexes) {
+        waitUntilLogged(cluster, "No index awaits an upgrade");
+        checkRows(cluster, "killed");
+      }
+      checkSlot(cluster);
       checkWrites(cluster);
     }
   }
@@ -215,6 +222,16 @@ final class ReleasedDataTest {
     return row.toString();
   }
 
+  /** The slot was created before the first invoices, and has never been read. */
+  private void checkSlot(LocalCluster cluster) throws Exception {
+    if (listSchemaReleases().contains("0.4.0")) {
+      try (var feed = new FeedClient(cluster.getJdbcUrl(cluster.getNode(0)))) {
+        feed.startStream("invoice_consumer", "invoice_feed", 0);
+        assertThat(feed.readChanges()).hasSize(3).last().asString().contains("Ünïcode", "1198");
+      }
+    }
+  }
+
   /** The stored constraints, defaults and counters still apply, and all replicas stay equal. */
   private void checkWrites(LocalCluster cluster) throws Exception {
     try (Connection connection = connect(cluster, cluster.getNode(1))) {
@@ -259,6 +276,9 @@ final class ReleasedDataTest {
       }
       if (listSchemaReleases().contains("0.3.1")) {
         checkWritesWithLocalTimes(connection);
+      }
+      if (listSchemaReleases().contains("0.4.0")) {
+        checkWritesWithRoles(connection);
       }
     }
     String endpoint = cluster.getNode(0).getHttpAddress().toString();
@@ -342,6 +362,17 @@ final class ReleasedDataTest {
         "the stale index is rebuilt",
         () -> explainQuery(connection, plan).contains("bookings_local_time"));
     assertRefused(connection, insert + "(1, '2030-12-01 22:30+01')", "23505");
+  }
+
+  private static void checkWritesWithRoles(Connection connection) throws SQLException {
+    String insert = "INSERT INTO billing.invoices (reference, net_cents) VALUES ";
+    Queries.execute(connection, "SET ROLE auditor");
+    assertRefused(connection, insert + "('new', 10)", "42501");
+    Queries.execute(connection, "SET ROLE cashier");
+    assertRefused(connection, insert + "(md5('1'), 10)", "23505");
+    assertRefused(connection, "DELETE FROM billing.invoices", "42501");
+    assertThat(Queries.queryLong(connection, insert + "('new', 10) RETURNING gross_cents"))
+        .isEqualTo(12);
   }
 
   private static String explainQuery(Connection connection, String sql) throws SQLException {
