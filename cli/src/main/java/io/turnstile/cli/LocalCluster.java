@@ -39,10 +39,23 @@ public final class LocalCluster implements AutoCloseable {
    */
   public record Settings(int basePort, boolean isInsecure, List<String> startFlags) {}
 
-  /** What one start of one node adds. A repeated flag overrides the cluster's. */
+  /**
+   * What one start of one node adds. A repeated flag overrides the cluster's.
+   *
+   * @param launcher of another release; empty for this one
+   */
   public record NodeOptions(
-      List<String> startFlags, List<String> javaOptions, Map<String, String> environment) {
+      List<String> startFlags,
+      List<String> javaOptions,
+      Map<String, String> environment,
+      Optional<Path> launcher) {
     public static final NodeOptions NONE = new NodeOptions(List.of(), List.of());
+
+    /** Runs this release. */
+    public NodeOptions(
+        List<String> startFlags, List<String> javaOptions, Map<String, String> environment) {
+      this(startFlags, javaOptions, environment, Optional.empty());
+    }
 
     /** Adds no environment variable. */
     public NodeOptions(List<String> startFlags, List<String> javaOptions) {
@@ -193,7 +206,8 @@ public final class LocalCluster implements AutoCloseable {
             .orElse(List.of("--insecure")));
     flags.addAll(settings.startFlags());
     flags.addAll(options.startFlags());
-    node.startProcess(flags, options.javaOptions(), options.environment());
+    node.startProcess(
+        new NodeOptions(flags, options.javaOptions(), options.environment(), options.launcher()));
   }
 
   /** Waits until every one of {@code expectedNodes} serves or is removed; fails if one exits. */

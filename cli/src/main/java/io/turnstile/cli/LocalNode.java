@@ -135,11 +135,12 @@ public final class LocalNode {
         .collect(Collectors.joining("\n"));
   }
 
-  void startProcess(
-      List<String> startFlags, List<String> javaOptions, Map<String, String> addedEnvironment)
-      throws IOException {
+  void startProcess(LocalCluster.NodeOptions options) throws IOException {
     Files.createDirectories(directory);
-    Path launcher = Path.of(System.getProperty("turnstile.home"), "bin", "turnstile");
+    Path launcher =
+        options
+            .launcher()
+            .orElseGet(() -> Path.of(System.getProperty("turnstile.home"), "bin", "turnstile"));
     var command =
         new ArrayList<>(
             List.of(
@@ -153,17 +154,17 @@ public final class LocalNode {
                 getSqlAddress().toString(),
                 "--http-listen",
                 getHttpAddress().toString()));
-    command.addAll(startFlags);
+    command.addAll(options.startFlags());
     var builder =
         new ProcessBuilder(command)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(getLogFile().toFile()));
     Map<String, String> environment = builder.environment();
     environment.put("TURNSTILE_STATE_DIR", getStateDirectory().toString());
-    environment.putAll(addedEnvironment);
+    environment.putAll(options.environment());
     environment.merge(
         "TURNSTILE_JAVA_OPTS",
-        String.join(" ", javaOptions),
+        String.join(" ", options.javaOptions()),
         (inherited, own) -> inherited + " " + own);
     // Clients of this cluster export it, and it would conflict with the --insecure flag of another.
     environment.remove("TURNSTILE_SECRETS_DIR");

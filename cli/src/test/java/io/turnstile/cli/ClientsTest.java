@@ -26,7 +26,6 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -284,15 +283,15 @@ final class ClientsTest {
     // Its only seed address is its own, so this node stays in the joining state.
     LocalNode joiner = cluster.planNode(NODE_COUNT);
     joiner.startProcess(
-        List.of(
-            "--join",
-            joiner.getPeerAddress().toString(),
-            "--memory",
-            "1GiB",
-            "--secrets-dir",
-            secrets.path().toString()),
-        List.of(),
-        Map.of());
+        new LocalCluster.NodeOptions(
+            List.of(
+                "--join",
+                joiner.getPeerAddress().toString(),
+                "--memory",
+                "1GiB",
+                "--secrets-dir",
+                secrets.path().toString()),
+            List.of()));
 
     try (var pool = new HikariDataSource();
         Connection administrator = clients.connect(0, SecretsDirectory.ADMIN_USER);

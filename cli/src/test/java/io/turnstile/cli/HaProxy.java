@@ -5,6 +5,8 @@ import static io.turnstile.cli.TestCluster.DEPLOY_DIRECTORY;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import org.jspecify.annotations.Nullable;
 
 /** Runs HAProxy with the file in deploy/, changing only its addresses. */
@@ -48,6 +50,24 @@ final class HaProxy implements AutoCloseable {
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("haproxy.log").toFile())
             .start();
+  }
+
+  /** Like {@link #start}, but returns the administrator's JDBC URL once connections succeed. */
+  String startAndGetUrl(LocalCluster cluster, Path directory) throws Exception {
+    start(cluster, directory);
+    LocalNode node = cluster.getNode(0);
+    String url =
+        cluster.getJdbcUrl(node).replace(node.getSqlAddress().toString(), "127.0.0.1:" + port);
+    TestCluster.waitUntil(
+        "HAProxy forwards connections",
+        () -> {
+          try (var _ = DriverManager.getConnection(url)) {
+            return true;
+          } catch (SQLException _) {
+            return false;
+          }
+        });
+    return url;
   }
 
   void resolveNode(int nodeIndex) {

@@ -23,8 +23,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -66,7 +64,7 @@ final class RollingUpgradeTest {
     new SaleLoader(new SaleLayout(4, 5000), 1 << 20)
         .load(List.of(createEndpoint(cluster.getJdbcUrl(cluster.getNode(0)))), 2);
     try (var haProxy = new HaProxy()) {
-      String url = startProxy(haProxy);
+      String url = haProxy.startAndGetUrl(cluster, directory);
       try (var load = new ClientLoad(List.of(createEndpoint(url)), 50);
           var writers = new PooledWriters(url)) {
         restartInTurn(cluster.getNodes().subList(0, 2), newRelease, writers);
@@ -175,25 +173,6 @@ final class RollingUpgradeTest {
             readVersion(
                 restoreWithNewRelease("replayed", "--backup", oldBackup, "--archive", archive)))
         .isEqualTo(NEW_VERSION);
-  }
-
-  private String startProxy(HaProxy haProxy) throws Exception {
-    haProxy.start(cluster, directory);
-    LocalNode node = cluster.getNode(0);
-    String url =
-        cluster
-            .getJdbcUrl(node)
-            .replace(node.getSqlAddress().toString(), "127.0.0.1:" + haProxy.getPort());
-    waitUntil(
-        "HAProxy forwards connections",
-        () -> {
-          try (var _ = DriverManager.getConnection(url)) {
-            return true;
-          } catch (SQLException _) {
-            return false;
-          }
-        });
-    return url;
   }
 
   private void restartInTurn(List<LocalNode> nodes, NodeOptions release, PooledWriters writers)
