@@ -36,6 +36,10 @@ public final class FeedClient implements AutoCloseable {
     return LogSequenceNumber.valueOf(text).asLong();
   }
 
+  static long readCurrentLsn(Connection connection) throws SQLException {
+    return parseLsn(PublisherTest.query(connection, "SELECT pg_current_wal_lsn()").getFirst());
+  }
+
   Connection getConnection() {
     return connection;
   }
@@ -91,8 +95,13 @@ public final class FeedClient implements AutoCloseable {
   }
 
   void confirmLsn(long lsn) throws SQLException {
+    sendStatus(lsn, false);
+  }
+
+  void sendStatus(long lsn, boolean shouldRequestReply) throws SQLException {
     byte[] update =
         ByteBuffer.allocate(34).put((byte) 'r').putLong(lsn).putLong(lsn).putLong(lsn).array();
+    update[update.length - 1] = (byte) (shouldRequestReply ? 1 : 0);
     getStream().writeToCopy(update, 0, update.length);
     getStream().flushCopy();
   }

@@ -596,7 +596,7 @@ final class PublisherTest {
   }
 
   private long readCurrentLsn() throws SQLException {
-    return FeedClient.parseLsn(query("SELECT pg_current_wal_lsn()").getFirst());
+    return FeedClient.readCurrentLsn(admin);
   }
 
   private void execute(String sql) throws SQLException {

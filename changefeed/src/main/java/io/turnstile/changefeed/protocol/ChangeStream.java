@@ -158,14 +158,24 @@ final class ChangeStream implements ChangeListener {
       }
       contactNanos = nowNanos;
     }
-    // A consumer confirms this LSN by itself, so it must follow every transaction before it.
-    long sentPosition = getReader().getSentPosition();
-    if (shouldPing || isReplyRequested || sentPosition > announcedPosition) {
+    long position = getKeepalivePosition();
+    if (shouldPing || isReplyRequested || position > announcedPosition) {
       isReplyRequested = false;
-      announcedPosition = sentPosition;
-      writer.writeKeepalive(Lsns.getEndLsn(sentPosition), shouldPing);
+      announcedPosition = Math.max(announcedPosition, position);
+      writer.writeKeepalive(Lsns.getEndLsn(position), shouldPing);
     }
     writer.flushTo(client::sendMessages);
+  }
+
+  /**
+   * psycopg2 and pgjdbc confirm a keepalive's LSN if their application has confirmed that of the
+   * last data message. That implies all earlier transactions only if the message is a commit: a
+   * staged row has the LSN of its chunk, which can precede a commit that was confirmed long ago.
+   */
+  private long getKeepalivePosition() {
+    return filter.isInTransaction()
+        ? getReader().getFlushedPosition()
+        : getReader().getSentPosition();
   }
 
   private void handleFeedback(ByteBuffer message) {

@@ -60,6 +60,11 @@ final class PublicationFilter {
     this.writer = writer;
   }
 
+  /** Returns whether a {@code Begin} is written, and its {@code Commit} is not. */
+  boolean isInTransaction() {
+    return hasBegun;
+  }
+
   void beginTransaction(long commitPosition, long epochMicros) {
     position = commitPosition;
     commitEpochMicros = epochMicros;
