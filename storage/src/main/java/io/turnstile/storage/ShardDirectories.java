@@ -1,5 +1,6 @@
 package io.turnstile.storage;
 
+import io.turnstile.log.Cursor;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import java.io.UncheckedIOException;
@@ -59,6 +60,11 @@ final class ShardDirectories {
     Path temporaryDirectory = getTemporaryDirectory(state.shardIndex());
     context.engineFactory().createEngine(temporaryDirectory, state.encode());
     moveIntoPlace(temporaryDirectory, state.shardIndex());
+  }
+
+  /** Keeps the data of the closed shard. */
+  void replaceCursor(int shardIndex, Cursor cursor) {
+    ClosedShards.replaceCursor(context.engineFactory(), getDirectory(shardIndex), cursor);
   }
 
   /** Returns the result of {@link #recoverShard} without changing any directory. */

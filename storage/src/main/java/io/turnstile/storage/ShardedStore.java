@@ -93,6 +93,15 @@ public final class ShardedStore implements Store, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Void> replaceShardCursors(int shardCount, Cursor cursor) {
+    return operations.callOnEventLoop(
+        () ->
+            operations.runForEachShard(
+                shardCount,
+                index -> operations.runOnWorker(() -> directories.replaceCursor(index, cursor))));
+  }
+
+  @Override
   public CompletableFuture<List<Integer>> open(
       int shardCount, boolean shouldVerify, Listener listener) {
     return operations.callOnEventLoop(

@@ -57,6 +57,9 @@ public interface Store {
   /** Creates empty, durable shards at {@code cursor} for a new cluster, without opening them. */
   CompletableFuture<Void> createShards(int shardCount, Cursor cursor);
 
+  /** Durably moves restored shards to {@code cursor} for a new cluster, without opening them. */
+  CompletableFuture<Void> replaceShardCursors(int shardCount, Cursor cursor);
+
   /** Returns the indexes of the shards that have a directory, whether or not they are open. */
   CompletableFuture<List<Integer>> listStoredShards(int shardCount);
 

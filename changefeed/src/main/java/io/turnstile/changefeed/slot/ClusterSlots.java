@@ -265,14 +265,7 @@ public final class ClusterSlots implements ReplicationSlots {
       if (unused.usage.getLogStatus(previous, unused.view) == LogStatus.LOST) {
         throw FeedSlots.createPurgedError(request.slotName());
       }
-      if (request.startPosition() > readCurrentPosition(context)) {
-        throw new SqlException(
-                SqlState.INVALID_PARAMETER_VALUE,
-                "requested starting point "
-                    + Lsns.formatEndLsn(request.startPosition())
-                    + " is beyond the end of the log")
-            .withHint("The consumer has stored a position of another cluster.");
-      }
+      requireOwnPosition(request.startPosition(), context);
       UUID epoch = UUID.randomUUID();
       RetentionSlot owned = previous.withOwnerEpoch(epoch);
       // Other nodes find the reader as soon as the slot has its epoch.
@@ -295,6 +288,25 @@ public final class ClusterSlots implements ReplicationSlots {
       if (isOwner) {
         return reader;
       }
+    }
+  }
+
+  /** Fails unless {@code startPosition} is zero, which states none, or is in this cluster's log. */
+  private void requireOwnPosition(long startPosition, ExecutionContext context) {
+    long endPosition = readCurrentPosition(context);
+    // Only a restored cluster gets that far: any other needs 7 years at 40,000 txn/s.
+    long restoredPosition = Cursor.createRestored(getClusterId()).position().value();
+    boolean isBeforeRestore =
+        startPosition != 0 && startPosition < restoredPosition && restoredPosition <= endPosition;
+    if (isBeforeRestore || startPosition > endPosition) {
+      throw new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "requested starting point %s is %s of the log"
+                  .formatted(
+                      Lsns.formatEndLsn(startPosition),
+                      isBeforeRestore ? "before the beginning" : "beyond the end"))
+          .withHint(
+              "The consumer has stored an LSN of another cluster, such as the one that this cluster was restored from. Repeat its initial copy.");
     }
   }
 

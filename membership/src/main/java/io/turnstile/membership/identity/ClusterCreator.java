@@ -1,7 +1,6 @@
 package io.turnstile.membership.identity;
 
 import io.turnstile.log.Cursor;
-import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.NodeDescriptor;
@@ -26,8 +25,11 @@ record ClusterCreator(JoinDependencies node, IdentityResolver.Listener listener,
     boolean isRestored = identity.restoredShardCount() > 0;
     int shardCount = isRestored ? identity.restoredShardCount() : configuredShardCount;
     logger.info("Creating clusterId={} with shardCount={}", identity.clusterId(), shardCount);
-    Cursor cursor = Cursor.createInitial(identity.clusterId());
-    var member = new Member(FIRST_NODE_ID, descriptor, LogPosition.ZERO, Optional.empty(), true);
+    Cursor cursor =
+        isRestored
+            ? Cursor.createRestored(identity.clusterId())
+            : Cursor.createInitial(identity.clusterId());
+    var member = new Member(FIRST_NODE_ID, descriptor, cursor.position(), Optional.empty(), true);
     VersionGate gate = node.environment().getVersionGate();
     // A restored cluster keeps its backup's version, so it can still be rolled back.
     ClusterVersion version =
@@ -36,7 +38,7 @@ record ClusterCreator(JoinDependencies node, IdentityResolver.Listener listener,
     var membership =
         new Membership(
                 identity.clusterId(),
-                LogPosition.ZERO,
+                cursor.position(),
                 shardCount,
                 0,
                 FIRST_NODE_ID,
@@ -45,7 +47,9 @@ record ClusterCreator(JoinDependencies node, IdentityResolver.Listener listener,
             .withClusterVersion(version);
     node.changeLog().reset(cursor);
     CompletableFuture<Void> shardsCreated =
-        isRestored ? CompletableFuture.allOf() : node.store().createShards(shardCount, cursor);
+        isRestored
+            ? node.store().replaceShardCursors(shardCount, cursor)
+            : node.store().createShards(shardCount, cursor);
     return shardsCreated.thenApplyAsync(
         _ -> {
           node.membershipView().offer(membership);
