@@ -24,7 +24,7 @@ If the holder then writes the row, the large transaction gets `40001`, or is ret
 | Case | Why |
 |---|---|
 | An unlisted key is locked after the commit has checked its batch | The sequencer would need all staged keys. The same holds for all keys once the list is omitted. |
-| The transaction has locked its tables, as a fourth attempt does | It ignores row locks, because their holders' commits wait for it. With a wait it would deadlock on every attempt. |
+| The transaction has locked its tables, as a fourth attempt does | [Fixed later](../lock-validation.md): the table lock waits for row locks before its grant. |
 | A ninth successive wait for protected ranges | Unrelated readers could otherwise starve a load. No test shows this case. |
 
 **Rejected, and not built.** A Bloom filter of bounded size saturates, and a false match waits for an unrelated lock, however long that is held.
@@ -39,4 +39,4 @@ Suspending grants during the scan stops the sale.
 | Before | 62.6, 34.2 s | 0.3, 0.1 s | 368, 708 transactions |
 | After | 27.3, 35.5 s | 3.9, 3.8 s | 914, 709 transactions |
 
-**Test.** `StagedLockingTest`. Its last two tests are expected failures, for the first two remaining cases.
+**Test.** `StagedLockingTest`. It has an expected failure for the first remaining case.

@@ -212,11 +212,12 @@ final class CommitProcessor {
   /**
    * A refused publication locks the stage directory, and may protect its read of it. Keeping either
    * during a wait would deadlock with a holder that writes its row, and block other publications.
+   * It keeps its relation locks, without which it could starve.
    *
    * @return whether it held either
    */
   private boolean releaseDirectory(TransactionState state, StagedWrites staged) {
-    long[] readLockHashes = readLocks.removeDeclarations(state.lockOwner);
+    long[] readLockHashes = readLocks.removeKeyDeclarations(state.lockOwner);
     boolean isHeld =
         readLockHashes.length > 0 || lockTable.isHeldBy(staged.directoryHash(), state.lockOwner);
     lockTable.releaseKeys(

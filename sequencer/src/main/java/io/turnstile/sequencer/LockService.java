@@ -72,38 +72,73 @@ final class LockService {
 
   void lockKeys(OriginSession session, long requestId, Operation.Lock lock) {
     TransactionState state = session.getOrCreateTransaction(lock.transactionId());
-    if (!lock.shouldWait() && isAnyLockedByOther(lock.keys(), state)) {
+    boolean isExplicit = lock.kind() == LockKind.EXPLICIT;
+    KeyHashes relations = lock.relations();
+    long[] relationLockHashes =
+        isExplicit
+            ? readLocks.findRelationLocks(state.lockOwner, relations, lock.shouldWait())
+            : KeyHashes.NONE.values();
+    boolean awaitsRelation = relationLockHashes.length > 0;
+    if (!lock.shouldWait() && (awaitsRelation || isAnyLockedByOther(lock.keys(), state))) {
       session.sendReply(requestId, new Outcome.LockNotAvailable());
       return;
     }
     long[] requestedHashes = lock.keys().values();
-    boolean isExplicit = lock.kind() == LockKind.EXPLICIT;
     if (isExplicit && exceedsLockLimit(state, countNewKeys(state, requestedHashes))) {
       session.sendReply(requestId, new Outcome.TooManyLocks(maxLockCount));
       return;
     }
     long[] postponedHashes = omitBeyondCapacity(state, lock.postponedLocks().values());
-    long[] allHashes = truncateAfterWait(state, concat(postponedHashes, requestedHashes), 1);
+    long[] allHashes =
+        awaitsRelation && requestedHashes.length > LOCK_ALLOWANCE_COUNT
+            ? concat(postponedHashes, new long[] {requestedHashes[0]})
+            : truncateAfterWait(state, concat(postponedHashes, requestedHashes), 1);
     int speculativeCount = Math.min(postponedHashes.length, allHashes.length);
     int keyCount = allHashes.length - speculativeCount;
     boolean isPartial = keyCount < requestedHashes.length;
-    var keys = new KeyHashes(Arrays.copyOf(requestedHashes, keyCount));
+    var keys = new KeyHashes(concat(Arrays.copyOf(requestedHashes, keyCount), relations.values()));
     var reads = new ReadFootprint(lock.snapshotPosition(), keys, List.of());
     // Read before the wait, in which a yield can lose the first keys.
     LockEpoch epoch = session.getLockEpoch(lock.transactionId());
-    // The callback must not capture `lock`, which would retain the omitted keys.
-    acquireKeys(
-        session,
-        requestId,
-        state,
-        isExplicit ? allHashes : omitBeyondCapacity(state, allHashes),
-        speculativeCount,
-        lock.kind(),
+    // The callbacks must not capture `lock`, which would retain the omitted keys.
+    LockKind kind = lock.kind();
+    Runnable onGranted =
         () -> {
           var grant = new Outcome.Locked(checker.findLastWrite(reads), epoch);
           Outcome outcome = isPartial ? new Outcome.PartiallyLocked(keyCount, grant) : grant;
           groupCommit.runAfterCommit(grant.position(), _ -> session.sendReply(requestId, outcome));
+        };
+    awaitRelease(
+        session,
+        requestId,
+        state,
+        relationLockHashes,
+        () -> {
+          if (isExplicit && keyCount > 0) {
+            readLocks.addRowLocks(state.lockOwner, relations, keys.values()[0]);
+          }
+          long[] keyHashes = isExplicit ? allHashes : omitBeyondCapacity(state, allHashes);
+          acquireKeys(session, requestId, state, keyHashes, speculativeCount, kind, onGranted);
         });
+  }
+
+  /** Runs {@code action} once the present holders have released {@code lockHashes}. */
+  private void awaitRelease(
+      OriginSession session,
+      long requestId,
+      TransactionState state,
+      long[] lockHashes,
+      Runnable action) {
+    if (lockHashes.length == 0) {
+      action.run();
+      return;
+    }
+    Runnable onGranted =
+        () -> {
+          lockTable.releaseKeys(state.lockOwner, lockHashes);
+          action.run();
+        };
+    acquireKeys(session, requestId, state, lockHashes, 0, LockKind.SPECULATIVE, onGranted);
   }
 
   /** Like {@link LockTable#acquire}, and starts again after a revocation. */
@@ -197,6 +232,16 @@ final class LockService {
 
   void lockAvailableKeys(OriginSession session, long requestId, Operation.LockAvailable lock) {
     TransactionState state = session.getOrCreateTransaction(lock.transactionId());
+    awaitRelease(
+        session,
+        requestId,
+        state,
+        readLocks.findRelationLocks(state.lockOwner, lock.relations(), false),
+        () -> selectKeys(session, requestId, state, lock));
+  }
+
+  private void selectKeys(
+      OriginSession session, long requestId, TransactionState state, Operation.LockAvailable lock) {
     if (exceedsLockLimit(state, Math.min(lock.count(), lock.candidates().values().length))) {
       session.sendReply(requestId, new Outcome.TooManyLocks(maxLockCount));
       return;
@@ -215,19 +260,24 @@ final class LockService {
         changedIndexes.add(i);
       }
     }
-    session.sendReply(
-        requestId,
+    long position = lock.snapshotPosition();
+    if (!indexes.isEmpty()) {
+      readLocks.addRowLocks(state.lockOwner, lock.relations(), candidates[indexes.getFirst()]);
+      position = checker.findLastWrite(new ReadFootprint(position, lock.relations(), List.of()));
+    }
+    var outcome =
         new Outcome.Selected(
-            indexes,
-            indexes.size() < lock.count() ? changedIndexes : List.of(),
-            session.getLockEpoch(lock.transactionId())));
+            indexes, changedIndexes, session.getLockEpoch(lock.transactionId()), position);
+    groupCommit.runAfterCommit(position, _ -> session.sendReply(requestId, outcome));
   }
 
   void lockAccesses(OriginSession session, long requestId, Operation.LockAccesses lock) {
     TransactionState state = session.getOrCreateTransaction(lock.transactionId());
     ReadFootprint reads = lock.reads();
     if (exceedsDeclarationCapacity(lock)
-        || (lock.writes().isEmpty() && readLocks.tryExtend(state.lockOwner, reads))) {
+        || (lock.writes().isEmpty()
+            && lock.relationLocks().isEmpty()
+            && readLocks.tryExtend(state.lockOwner, reads))) {
       replyWithLogEnd(session, requestId);
       return;
     }
@@ -236,9 +286,16 @@ final class LockService {
         readLocks.declareAccesses(
             state.lockOwner,
             new KeySet().add(reads.points(), reads.ranges()),
-            new KeySet().add(rows, lock.writes()));
+            new KeySet().add(rows, lock.writes()),
+            lock.relationLocks());
     if (lock.shouldWait()) {
-      awaitDeclaration(session, requestId, state, declaration, rows);
+      // A cycle moves relation locks to the end of the queue. If that is in vain, it is a deadlock.
+      Runnable onLost =
+          lock.relationLocks().isEmpty()
+                  || state.lockOwner.getRevocationCount() >= LockTable.MAX_REVOCATION_COUNT
+              ? null
+              : () -> lockAccesses(session, requestId, lock);
+      awaitDeclaration(session, requestId, state, declaration, rows, onLost);
     } else if (readLocks.findBlockingLock(declaration).length > 0) {
       readLocks.withdraw(declaration);
       session.sendReply(requestId, new Outcome.LockNotAvailable());
@@ -257,15 +314,27 @@ final class LockService {
         && readLocks.getDeclaredElementCount() > maxLockCount / 4;
   }
 
-  /** The rows precede the grant, because the commits of their holders would wait for it. */
+  /**
+   * The rows precede the grant, because the commits of their holders would wait for it. {@code
+   * onLost}, if present, replaces the wait once a cycle has revoked {@code declaration}.
+   */
   private void awaitDeclaration(
       OriginSession session,
       long requestId,
       TransactionState state,
       ReadLocks.Entry declaration,
-      KeyHashes rows) {
+      KeyHashes rows,
+      @Nullable Runnable onLost) {
+    if (onLost != null && !readLocks.isHeld(declaration)) {
+      onLost.run();
+      return;
+    }
     long[] blockingHashes = readLocks.findBlockingLock(declaration);
-    Runnable repetition = () -> awaitDeclaration(session, requestId, state, declaration, rows);
+    Runnable repetition =
+        () -> {
+          lockTable.releaseKeys(state.lockOwner, blockingHashes);
+          awaitDeclaration(session, requestId, state, declaration, rows, onLost);
+        };
     Runnable grant =
         () -> {
           readLocks.grant(declaration);

@@ -12,8 +12,7 @@ public interface PinnedView extends KeyReader, AutoCloseable {
 
   /**
    * Makes the commit validate {@code key}. Returns false if its value in the transaction's snapshot
-   * already differs, which {@link #lockAvailable} misses once the sequencer has forgotten the
-   * write.
+   * already differs, as it can after {@link #lockAvailable} has moved to a newer one.
    */
   boolean trackKey(byte[] key);
 

@@ -21,8 +21,8 @@ public interface Transaction
   /**
    * The result of {@link #lockAvailable}, as ascending indexes of candidates.
    *
-   * @param changedIndexes if too few were locked, the candidates that nobody has locked but that
-   *     were written after the snapshot
+   * @param changedIndexes the passed candidates that nobody has locked but that were written after
+   *     the snapshot
    */
   record Selection(List<Integer> lockedIndexes, List<Integer> changedIndexes) {}
 

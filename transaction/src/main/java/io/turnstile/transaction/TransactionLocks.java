@@ -14,7 +14,7 @@ public interface TransactionLocks {
   /**
    * Locks keys until the transaction ends or rolls back to an earlier savepoint. A fault can drop
    * them. {@link Transaction#commit} then fails with {@code CONFLICT} if the snapshot is strict,
-   * even without writes.
+   * even without writes, as it does if another transaction has changed a key despite its lock.
    *
    * @param shouldWait whether to queue; otherwise a held lock fails with {@code LOCK_NOT_AVAILABLE}
    * @return true if no key was written after the snapshot; otherwise the caller repeats its
@@ -39,13 +39,15 @@ public interface TransactionLocks {
 
   /**
    * Locks the first {@code count} candidates that are neither locked by another transaction nor
-   * written after the snapshot; fewer if the list ends first. They are held as by {@link #lock}.
+   * written after the snapshot; fewer if the list ends first. They are held as by {@link #lock}. If
+   * the sequencer cannot exclude such a write, the transaction moves to a snapshot that includes
+   * it.
    */
   CompletableFuture<Transaction.Selection> lockAvailable(List<byte[]> candidateKeys, int count);
 
   /**
-   * Makes all writers in {@code relationIds} wait. Then moves to a snapshot with their last writes,
-   * or fails with {@code CONFLICT}.
+   * Waits for the explicit row locks in {@code relationIds}, and makes later ones and all writers
+   * there wait. Then moves to a snapshot with their last writes, or fails with {@code CONFLICT}.
    */
   CompletableFuture<Void> lockRelations(Set<Long> relationIds);
 

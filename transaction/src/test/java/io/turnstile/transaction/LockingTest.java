@@ -122,7 +122,7 @@ final class LockingTest {
     List<byte[]> candidates =
         List.of(FIRST_KEY, SECOND_KEY, createKey(1, 3), createKey(1, 4), createKey(1, 5));
     assertThat(simulation.await(buyer.lockAvailable(candidates, 2)))
-        .isEqualTo(new Transaction.Selection(List.of(2, 3), List.of()));
+        .isEqualTo(new Transaction.Selection(List.of(2, 3), List.of(1)));
     assertThat(simulation.await(buyer.lockAvailable(candidates, 4)))
         .isEqualTo(new Transaction.Selection(List.of(2, 3, 4), List.of(1)));
   }

@@ -99,10 +99,14 @@ final class LostLockTest {
 
   @Test
   void tableLockDoesNotShareAnExplicitLock() {
+    Transaction.Savepoint start = waiter.createSavepoint();
     lockKey(waiter, LOCKED_KEY);
-    cluster.simulation.await(holder.lockRelations(Set.of(1L)));
+    holder.setLockTimeout(Optional.of(Duration.ofSeconds(1)));
+    cluster.assertFails(holder.lockRelations(Set.of(1L)), Reason.LOCK_NOT_AVAILABLE);
     cluster.assertFails(holder.lock(List.of(LOCKED_KEY), false), Reason.LOCK_NOT_AVAILABLE);
 
+    waiter.rollbackTo(start);
+    cluster.simulation.await(holder.lockRelations(Set.of(1L)));
     lockKey(holder, OTHER_KEY);
     cluster.assertFails(waiter.lock(List.of(OTHER_KEY), false), Reason.LOCK_NOT_AVAILABLE);
   }

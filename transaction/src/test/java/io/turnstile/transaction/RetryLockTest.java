@@ -52,6 +52,53 @@ final class RetryLockTest {
     simulation.await(startPut(createKey(1, 5)));
   }
 
+  @Test
+  void anotherStatementLocksNothingAfterThreeLosses() {
+    ClientHistory history = cluster.createStarvingClient(loser -> scanRows(loser, 0));
+    Transaction report = cluster.beginStrict(1, history);
+    simulation.await(cluster.runStatement(report, STATEMENT_ID + 1, () -> scanRows(report, 0)));
+
+    simulation.await(startPut(createKey(1, 5)));
+  }
+
+  @Test
+  void lossesOfDifferentStatementsOnOneConnectionDoNotAddUp() {
+    var history = ClientHistory.create(_ -> true);
+    for (int statementId = 1; statementId <= 3; statementId++) {
+      try (Transaction loser = cluster.beginStrict(1, history)) {
+        byte[] key = createKey(1, statementId);
+        simulation.await(cluster.runStatement(loser, statementId, () -> loser.get(key)));
+        loser.put(createKey(2, 0), encodeValue(1));
+        simulation.await(startPut(key));
+        cluster.assertFails(loser.commit(), Reason.CONFLICT);
+      }
+    }
+    simulation.await(cluster.runStatement(cluster.beginStrict(1, history), 3, () -> {}));
+
+    simulation.await(startPut(createKey(1, 1)));
+    assertPending(startPut(createKey(1, 3)));
+  }
+
+  @Test
+  void statementThatRefusesToWaitPassesALockedHotRow() {
+    byte[] key = createKey(1, 0);
+    try (Transaction loser = cluster.beginStrict(1)) {
+      simulation.await(cluster.runStatement(loser, STATEMENT_ID, () -> loser.get(key)));
+      simulation.await(startPut(key));
+      loser.put(key, encodeValue(-1));
+      cluster.assertFails(loser.commit(), Reason.CONFLICT);
+    }
+    simulation.await(cluster.beginStrict(2).lock(List.of(key), true));
+    Transaction buyer = cluster.beginStrict(1);
+    buyer.disableRetryLockWaits();
+
+    CompletableFuture<Void> claim = cluster.runStatement(buyer, STATEMENT_ID, () -> buyer.get(key));
+
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(buyer.hasHotRows()).isTrue();
+    assertThat(claim).isCompleted();
+  }
+
   @ParameterizedTest(name = "delaySeconds={0}")
   @ValueSource(ints = {55, 65})
   void lostAttemptsExpireAfterAMinute(int delaySeconds) {

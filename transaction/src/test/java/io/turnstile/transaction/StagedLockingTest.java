@@ -202,13 +202,15 @@ final class StagedLockingTest {
 
   @Test
   void publicationUnderATableLockWaitsForAnEarlierRowLock() {
-    lockRow(LISTED_ROW);
+    Transaction holder = lockRow(LISTED_ROW);
     Transaction load = cluster.beginStrict(1);
-    cluster.simulation.await(load.lockRelations(Set.of(1L)));
-    CompletableFuture<?> commit = writeRows(load, ROW_COUNT).commit();
+    CompletableFuture<?> tableLock = load.lockRelations(Set.of(1L));
+    assertBlocked(tableLock);
 
-    KnownIssue.expectFailure(() -> assertBlocked(commit));
-    assertThat(commit).isCompleted();
+    holder.close();
+
+    cluster.simulation.await(tableLock);
+    cluster.simulation.await(writeRows(load, ROW_COUNT).commit());
   }
 
   @Test

@@ -248,13 +248,18 @@ final class TestCluster {
         nodes.get(nodeIndex).origin.begin(new Freshness.Validated(LogPosition.ZERO), history));
   }
 
-  /** Returns a client that has lost three conflicts in a row, each after running {@code body}. */
+  /**
+   * Returns a client that has lost three conflicts in a row, each after running {@code body} in the
+   * statements 1 and 0.
+   */
   ClientHistory createStarvingClient(Consumer<Transaction> body) {
     var history = ClientHistory.create(_ -> true);
     byte[] key = TestKeys.createKey(9, 0);
     for (int value = 1; value <= 3; value++) {
       try (Transaction loser = beginStrict(1, history)) {
+        loser.startStatement(1);
         loser.get(key);
+        loser.startStatement(0);
         body.accept(loser);
         loser.put(TestKeys.createKey(9, 1), TestKeys.encodeValue(1));
         commitPut(2, key, value);

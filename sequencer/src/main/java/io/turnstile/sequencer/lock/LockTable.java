@@ -47,6 +47,9 @@ public final class LockTable {
     /** While set, the owner loses all its locks as soon as one has a waiter. */
     private boolean isYielding;
 
+    /** Whether it has locked rows although another owner has locked their relation. */
+    private boolean hasPassedRelationLock;
+
     private int lossCount;
     private int revocationCount;
 
@@ -59,9 +62,14 @@ public final class LockTable {
       return nodeId;
     }
 
-    /** Returns how often a waiter has taken its yielded locks. */
+    /** Returns how often it has lost all its locks to a waiter. */
     public int getLossCount() {
       return lossCount;
+    }
+
+    /** Makes it lose all its locks in a cycle that would otherwise revoke a read lock. */
+    void markRelationLockPassed() {
+      hasPassedRelationLock = true;
     }
 
     public int getHeldCount() {
@@ -115,7 +123,7 @@ public final class LockTable {
   }
 
   /** After this many revocations an owner's rows count as requested, so that it cannot starve. */
-  private static final int MAX_REVOCATION_COUNT = 3;
+  public static final int MAX_REVOCATION_COUNT = 3;
 
   private final Map<Long, Lock> locks = new HashMap<>();
   private final Deque<Runnable> continuations = new ArrayDeque<>();
@@ -143,6 +151,14 @@ public final class LockTable {
   public boolean isHeldBy(long keyHash, Owner owner) {
     Lock lock = locks.get(keyHash);
     return lock != null && lock.holder.equals(owner);
+  }
+
+  boolean holdsOrAwaitsExplicitLock(Owner owner, long keyHash) {
+    Lock lock = locks.get(keyHash);
+    return (lock != null && lock.holder.equals(owner))
+        ? lock.kind == LockKind.EXPLICIT
+        : isWaitingFor(owner, keyHash)
+            && Objects.requireNonNull(owner.request).getCurrentKind() == LockKind.EXPLICIT;
   }
 
   public boolean isWaitingFor(Owner owner, long keyHash) {
@@ -271,6 +287,7 @@ public final class LockTable {
   private void resolveDeadlock(Owner waiter) {
     Lock weakest = Objects.requireNonNull(waiter.awaitedLock);
     Owner youngest = waiter;
+    Owner passer = null;
     boolean isRevocable = false;
     for (Lock lock = weakest; lock != null; lock = lock.holder.awaitedLock) {
       int order = getPriority(lock).compareTo(getPriority(weakest));
@@ -279,8 +296,15 @@ public final class LockTable {
       }
       youngest = lock.holder.startMicros > youngest.startMicros ? lock.holder : youngest;
       isRevocable |= getPriority(lock) == LockKind.SPECULATIVE || lock.kind == LockKind.READ;
+      passer = lock.holder.hasPassedRelationLock ? lock.holder : passer;
       if (!lock.holder.equals(waiter)) {
         continue;
+      }
+      if (passer != null && weakest.kind == LockKind.READ) {
+        endRequest(passer, Result.REVOKED);
+        takeYieldedLocks(passer);
+        passer.revocationCount++;
+        return;
       }
       Owner victim = isRevocable ? weakest.holder : youngest;
       LockKind revokedKind = isRevocable ? getPriority(weakest) : LockKind.SPECULATIVE;

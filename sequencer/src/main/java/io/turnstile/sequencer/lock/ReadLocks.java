@@ -1,16 +1,23 @@
 package io.turnstile.sequencer.lock;
 
 import io.turnstile.sequencer.lock.LockTable.Owner;
+import io.turnstile.sequencer.protocol.KeyHashes;
 import io.turnstile.sequencer.protocol.LockKind;
 import io.turnstile.sequencer.protocol.ReadFootprint;
+import io.turnstile.sequencer.protocol.RelationLocks;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -18,7 +25,8 @@ import java.util.stream.Stream;
  * either writes what the other reads. A declaration waits for the earlier declarations and the
  * waiting commits with which it conflicts; a commit waits only for granted declarations. Each entry
  * holds one {@link LockKind#READ} lock of the {@link LockTable}, on which the others wait, and it
- * counts only while it holds that. Not thread-safe.
+ * counts only while it holds that. A declaration can include {@link RelationLocks}. Not
+ * thread-safe.
  */
 public final class ReadLocks {
   private static final KeySet NO_KEYS = new KeySet();
@@ -29,12 +37,18 @@ public final class ReadLocks {
     private final long lockHash;
     private final KeySet reads;
     private final KeySet writes;
+    private final Set<Long> relationHashes;
+    private final boolean isImplicit;
 
-    private Entry(Owner owner, long lockHash, KeySet reads, KeySet writes) {
+    private Entry(
+        Owner owner, long lockHash, KeySet reads, KeySet writes, RelationLocks relationLocks) {
       this.owner = owner;
       this.lockHash = lockHash;
       this.reads = reads;
       this.writes = writes;
+      relationHashes =
+          LongStream.of(relationLocks.relations().values()).boxed().collect(Collectors.toSet());
+      isImplicit = relationLocks.isImplicit();
     }
 
     private int countElements() {
@@ -43,6 +57,7 @@ public final class ReadLocks {
   }
 
   private final LockTable lockTable;
+  private final RowLockIndex rowLocks;
   private final Map<Owner, List<Entry>> declarationsByOwner = new HashMap<>();
 
   /** By lock hash, and so in arrival order. It has the entries of {@link #declarationsByOwner}. */
@@ -50,6 +65,9 @@ public final class ReadLocks {
 
   /** A subset of {@link #declarations}, by lock hash. */
   private final Map<Long, Entry> grantedDeclarations = new LinkedHashMap<>();
+
+  /** Those of {@link #declarations} that lock relations. */
+  private final Set<Entry> relationDeclarations = new LinkedHashSet<>();
 
   /** At most one for each owner, from its first wait until {@link #removeCommit}. */
   private final Map<Owner, Entry> waitingCommits = new LinkedHashMap<>();
@@ -61,6 +79,7 @@ public final class ReadLocks {
 
   public ReadLocks(LockTable lockTable) {
     this.lockTable = lockTable;
+    rowLocks = new RowLockIndex(lockTable);
   }
 
   /** Returns the number of hashes and ranges in all declarations. */
@@ -69,8 +88,12 @@ public final class ReadLocks {
   }
 
   /** Queues a declaration, which delays no commit before {@link #grant}. */
-  public Entry declareAccesses(Owner owner, KeySet reads, KeySet writes) {
-    Entry entry = createEntry(owner, reads, writes);
+  public Entry declareAccesses(
+      Owner owner, KeySet reads, KeySet writes, RelationLocks relationLocks) {
+    Entry entry = createEntry(owner, reads, writes, relationLocks);
+    if (!relationLocks.isEmpty()) {
+      relationDeclarations.add(entry);
+    }
     declarations.put(entry.lockHash, entry);
     declaredElementCount += entry.countElements();
     declarationsByOwner.computeIfAbsent(owner, _ -> new ArrayList<>()).add(entry);
@@ -103,14 +126,62 @@ public final class ReadLocks {
   /** Returns the next lock for which {@code declaration} waits, or none. */
   public long[] findBlockingLock(Entry declaration) {
     // The waiting entries may be waiting for the owner's earlier entry.
-    return findConflict(
-        declaration,
-        waitingCommits.containsKey(declaration.owner)
-                || findGrantedDeclaration(declaration.owner).isPresent()
-            ? grantedDeclarations.values().stream()
-            : Stream.concat(
-                declarations.headMap(declaration.lockHash, false).descendingMap().values().stream(),
-                waitingCommits.values().stream()));
+    long[] lockHashes =
+        findConflict(
+            declaration,
+            waitingCommits.containsKey(declaration.owner)
+                    || findGrantedDeclaration(declaration.owner).isPresent()
+                ? grantedDeclarations.values().stream()
+                : Stream.concat(
+                    declarations
+                        .headMap(declaration.lockHash, false)
+                        .descendingMap()
+                        .values()
+                        .stream(),
+                    waitingCommits.values().stream()));
+    return lockHashes.length > 0
+        ? lockHashes
+        : rowLocks.findOtherLock(declaration.owner, declaration.relationHashes);
+  }
+
+  /**
+   * Returns the locks whose release must precede explicit row locks in {@code relations}.
+   *
+   * @param canWait false if the request passes {@linkplain RelationLocks#isImplicit implicit} ones
+   */
+  public long[] findRelationLocks(Owner owner, KeyHashes relations, boolean canWait) {
+    return relationDeclarations.isEmpty()
+        ? new long[0]
+        : findRelationDeclarations(owner, relations)
+            .filter(entry -> canWait || !entry.isImplicit)
+            .mapToLong(entry -> entry.lockHash)
+            .toArray();
+  }
+
+  /**
+   * Makes later {@link RelationLocks} wait for a request of explicit row locks, which begins with
+   * {@code firstKeyHash}. An implicit one that the request passes does not wait, or it could
+   * starve.
+   */
+  public void addRowLocks(Owner owner, KeyHashes relations, long firstKeyHash) {
+    if (!relationDeclarations.isEmpty()
+        && findRelationDeclarations(owner, relations).anyMatch(entry -> entry.isImplicit)) {
+      owner.markRelationLockPassed();
+    } else {
+      rowLocks.addRequest(owner, relations, firstKeyHash);
+    }
+  }
+
+  /** Omits the waiting declarations that may be waiting for {@code owner}. */
+  private Stream<Entry> findRelationDeclarations(Owner owner, KeyHashes relations) {
+    return relationDeclarations.stream()
+        .filter(entry -> !entry.owner.equals(owner) && isHeld(entry))
+        .filter(entry -> LongStream.of(relations.values()).anyMatch(entry.relationHashes::contains))
+        .filter(
+            entry ->
+                grantedDeclarations.containsKey(entry.lockHash)
+                    || (findGrantedDeclaration(owner).isEmpty()
+                        && !rowLocks.hasLock(owner, entry.relationHashes)));
   }
 
   public boolean hasGrantedDeclarations() {
@@ -122,11 +193,11 @@ public final class ReadLocks {
    * further declarations wait for the commit until {@link #removeCommit}.
    */
   public long[] queueCommit(Owner owner, KeySet writes) {
-    var commit = new Entry(owner, 0, NO_KEYS, writes);
+    var commit = new Entry(owner, 0, NO_KEYS, writes, RelationLocks.NONE);
     long[] lockHashes = findConflict(commit, grantedDeclarations.values().stream());
     // A revoked entry is not replaced, which would close the same cycle again.
     if (lockHashes.length > 0 && !waitingCommits.containsKey(owner)) {
-      waitingCommits.put(owner, createEntry(owner, NO_KEYS, writes));
+      waitingCommits.put(owner, createEntry(owner, NO_KEYS, writes, RelationLocks.NONE));
     }
     return lockHashes;
   }
@@ -138,13 +209,26 @@ public final class ReadLocks {
     }
   }
 
-  /** Removes the declarations of {@code owner}, and returns their locks, which it still holds. */
-  public long[] removeDeclarations(Owner owner) {
-    List<Entry> entries = declarationsByOwner.remove(owner);
-    if (entries == null) {
+  /**
+   * Removes the declarations of {@code owner} that lock no relation, and returns their locks, which
+   * it still holds.
+   */
+  public long[] removeKeyDeclarations(Owner owner) {
+    return removeDeclarations(owner, entry -> entry.relationHashes.isEmpty());
+  }
+
+  private long[] removeDeclarations(Owner owner, Predicate<Entry> isRemoved) {
+    List<Entry> ownEntries = declarationsByOwner.get(owner);
+    if (ownEntries == null) {
       return new long[0];
     }
+    List<Entry> entries = ownEntries.stream().filter(isRemoved).toList();
+    ownEntries.removeIf(isRemoved);
+    if (ownEntries.isEmpty()) {
+      declarationsByOwner.remove(owner);
+    }
     for (Entry entry : entries) {
+      relationDeclarations.remove(entry);
       declarations.remove(entry.lockHash);
       declaredElementCount -= entry.countElements();
       grantedDeclarations.remove(entry.lockHash);
@@ -154,7 +238,8 @@ public final class ReadLocks {
 
   /** Releases all locks of {@code owner}, also those on rows. */
   public void releaseAll(Owner owner) {
-    var _ = removeDeclarations(owner);
+    var _ = removeDeclarations(owner, _ -> true);
+    rowLocks.removeOwner(owner);
     waitingCommits.remove(owner);
     lockTable.releaseAll(owner);
   }
@@ -165,8 +250,8 @@ public final class ReadLocks {
         .findFirst();
   }
 
-  private Entry createEntry(Owner owner, KeySet reads, KeySet writes) {
-    var entry = new Entry(owner, nextLockHash++, reads, writes);
+  private Entry createEntry(Owner owner, KeySet reads, KeySet writes, RelationLocks relationLocks) {
+    var entry = new Entry(owner, nextLockHash++, reads, writes, relationLocks);
     lockTable.tryAcquire(owner, entry.lockHash, LockKind.READ);
     return entry;
   }
@@ -180,7 +265,8 @@ public final class ReadLocks {
         .orElseGet(() -> new long[0]);
   }
 
-  private boolean isHeld(Entry entry) {
+  /** Returns false once {@code entry} is withdrawn, or lost to a waiter. */
+  public boolean isHeld(Entry entry) {
     return lockTable.isHeldBy(entry.lockHash, entry.owner);
   }
 }

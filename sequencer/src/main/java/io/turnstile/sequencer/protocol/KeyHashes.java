@@ -33,6 +33,11 @@ public record KeyHashes(long[] values) {
     return new KeyHashes(values);
   }
 
+  /** Returns the distinct results of {@link #hashRelation} for {@code keys}. */
+  public static KeyHashes ofRelations(List<byte[]> keys) {
+    return new KeyHashes(keys.stream().mapToLong(KeyHashes::hashRelation).distinct().toArray());
+  }
+
   public static long hashKey(byte[] key) {
     return Hashes.hashBytes(key, 0);
   }

@@ -12,8 +12,7 @@ public sealed interface Operation {
   enum LockPolicy {
     /**
      * None, and the commit ignores the locks of others. For internal transactions: a lock holder
-     * can be waiting for one, and deadlock detection would not see that edge. Also for a
-     * transaction that has locked whole relations.
+     * can be waiting for one, and deadlock detection would not see that edge.
      */
     BYPASS,
     /** The conflicting keys that the transaction also writes. */
@@ -66,6 +65,8 @@ public sealed interface Operation {
    * @param postponedLocks as in {@link Commit}. They are locked before {@code keys}, and the
    *     outcome does not cover them
    * @param kind unless it is {@link LockKind#EXPLICIT}, a full lock table omits keys without notice
+   * @param relations the relation hashes of {@code keys}. A publication or a range deletion writes
+   *     those instead of the keys. Release 0.4.0 neither sends nor reads them
    */
   record Lock(
       long transactionId,
@@ -73,11 +74,22 @@ public sealed interface Operation {
       KeyHashes keys,
       boolean shouldWait,
       KeyHashes postponedLocks,
-      LockKind kind)
+      LockKind kind,
+      KeyHashes relations)
       implements Operation {}
 
-  /** Locks the first {@code count} candidates that are free and unchanged since the snapshot. */
-  record LockAvailable(long transactionId, long snapshotPosition, KeyHashes candidates, int count)
+  /**
+   * Locks the first {@code count} candidates that are free and have no known write after the
+   * snapshot.
+   *
+   * @param relations as in {@link Lock}
+   */
+  record LockAvailable(
+      long transactionId,
+      long snapshotPosition,
+      KeyHashes candidates,
+      int count,
+      KeyHashes relations)
       implements Operation {}
 
   /**
@@ -86,9 +98,14 @@ public sealed interface Operation {
    * and reports the end of the log. Beyond the sequencer's capacity, a large one locks nothing.
    *
    * @param shouldWait if false, it fails instead of queueing, and omits the keys that others hold
+   * @param relationLocks granted together with the accesses. Release 0.4.0 ignores them
    */
   record LockAccesses(
-      long transactionId, ReadFootprint reads, List<KeyRange> writes, boolean shouldWait)
+      long transactionId,
+      ReadFootprint reads,
+      List<KeyRange> writes,
+      boolean shouldWait,
+      RelationLocks relationLocks)
       implements Operation {}
 
   /** Fails the transaction's operation if it is waiting for a lock. Has no outcome. */
@@ -110,7 +127,7 @@ public sealed interface Operation {
    * Ends a {@link YieldLocks}, and reports the transaction's epoch as {@link Outcome.Locked} once a
    * majority has confirmed the term.
    *
-   * @param shouldRelease whether it also acts as a {@link Release}, for a commit without writes
+   * @param shouldRelease whether it also acts as a {@link Release}. Only release 0.4.0 sets it
    */
   record ConfirmLocks(long transactionId, boolean shouldRelease) implements Operation {}
 

@@ -38,10 +38,13 @@ public sealed interface Outcome {
   /**
    * The indexes of the candidates that were locked, in ascending order.
    *
-   * @param changedIndexes if too few were locked, the first candidates that were passed only
-   *     because they changed after the snapshot
+   * @param changedIndexes the candidates that were passed only because they changed after the
+   *     snapshot. Release 0.4.0 lists them only if too few were locked
+   * @param position includes the last write to every locked candidate. It follows the snapshot if
+   *     the sequencer cannot exclude such a write. Release 0.4.0 sends 0
    */
-  record Selected(List<Integer> indexes, List<Integer> changedIndexes, LockEpoch epoch)
+  record Selected(
+      List<Integer> indexes, List<Integer> changedIndexes, LockEpoch epoch, long position)
       implements Outcome {}
 
   /** Another transaction holds a lock, and the operation did not wait or its wait was canceled. */

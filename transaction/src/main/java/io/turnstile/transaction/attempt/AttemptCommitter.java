@@ -10,6 +10,7 @@ import io.turnstile.transaction.TransactionException.Reason;
 import io.turnstile.transaction.snapshot.Keys;
 import io.turnstile.transaction.staging.StagedKeyScan;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +75,7 @@ final class AttemptCommitter {
 
   private CompletableFuture<Long> commitReads(boolean shouldValidate) {
     if (locks.findRequiredLockEpoch().isPresent()) {
-      return remote.confirmLocks(true).thenApply(_ -> attempt.getSnapshotPosition());
+      return commitLockedReads(remote.listExplicitKeys(), attempt.getSnapshotPosition());
     }
     if (!shouldValidate) {
       return CompletableFuture.completedFuture(attempt.getSnapshotPosition());
@@ -97,8 +98,33 @@ final class AttemptCommitter {
         });
   }
 
+  /**
+   * A reader is serialized at its snapshot, but its client relies on the locked rows until now, and
+   * a writer can pass a lock. {@code lockedKeys} have the snapshot's values at {@code position}.
+   */
+  private CompletableFuture<Long> commitLockedReads(List<byte[]> lockedKeys, long position) {
+    return remote
+        .commitLockedReads(lockedKeys, position)
+        .thenCompose(
+            result ->
+                result.isPresent()
+                    ? CompletableFuture.completedFuture(attempt.getSnapshotPosition())
+                    : refresher
+                        .requireSameValues(lockedKeys, remote.getRequiredPosition())
+                        .thenComposeAsync(
+                            newPosition -> commitLockedReads(lockedKeys, newPosition),
+                            context.workers()));
+  }
+
   private CompletableFuture<Long> commitWrites() {
     attempt.checkReadSetIsComplete();
+    CompletableFuture<Void> relationLocks = locks.lockDeletedRelations();
+    return relationLocks.isDone()
+        ? relationLocks.thenCompose(_ -> stageIfNeededAndSubmitWrites())
+        : relationLocks.thenComposeAsync(_ -> stageIfNeededAndSubmitWrites(), context.workers());
+  }
+
+  private CompletableFuture<Long> stageIfNeededAndSubmitWrites() {
     return writes.hasStages() || shouldStageForCommit()
         ? locks.prepareStaging().thenCompose(_ -> stageAndSubmitWrites())
         : submitWrites(!refresher.isSnapshotStrict());
@@ -116,9 +142,9 @@ final class AttemptCommitter {
         .thenComposeAsync(_ -> submitWrites(false), context.workers());
   }
 
-  /** Waits for others' locks on the keys of {@code scan}, unless the commit bypasses locks. */
+  /** Waits for others' locks on the keys of {@code scan}. */
   private CompletableFuture<Void> awaitStagedKeys(StagedKeyScan scan) {
-    if (scan.isFinished() || !remote.getLockedRelationIds().isEmpty()) {
+    if (scan.isFinished()) {
       return CompletableFuture.completedFuture(null);
     }
     return CompletableFuture.supplyAsync(
@@ -177,10 +203,7 @@ final class AttemptCommitter {
   }
 
   private CompletableFuture<Void> sendStagedKeysAheadIfNeeded() {
-    if (slowRefusalCount < MAX_SLOW_REFUSAL_COUNT
-        || shouldOmitStagedKeys
-        || !writes.hasStages()
-        || !remote.getLockedRelationIds().isEmpty()) {
+    if (slowRefusalCount < MAX_SLOW_REFUSAL_COUNT || shouldOmitStagedKeys || !writes.hasStages()) {
       return CompletableFuture.completedFuture(null);
     }
     slowRefusalCount = 0;

@@ -156,14 +156,19 @@ final class AttemptLocks {
       List<byte[]> candidateKeys, int count, long readPosition) {
     hasRequestedLocks = true;
     attempt.lifecycle().limitDuration();
-    return remote.lockAvailable(candidateKeys, count, readPosition);
+    return remote
+        .lockAvailable(candidateKeys, count, readPosition)
+        .thenCompose(
+            selection -> refresher.refresh(remote.getRequiredPosition()).thenApply(_ -> selection));
   }
 
   CompletableFuture<Void> lockRelations(Set<Long> requestedIds) {
-    return requestRelationLocks(requestedIds, true).thenCompose(_ -> refresher.refreshAfterLocks());
+    return requestRelationLocks(requestedIds, true, false)
+        .thenCompose(_ -> refresher.refreshAfterLocks());
   }
 
-  private CompletableFuture<Void> requestRelationLocks(Set<Long> requestedIds, boolean shouldWait) {
+  private CompletableFuture<Void> requestRelationLocks(
+      Set<Long> requestedIds, boolean shouldWait, boolean isImplicit) {
     Set<Long> relationIds = new HashSet<>(remote.getLockedRelationIds());
     relationIds.addAll(requestedIds);
     // A retry requests its inherited locks again: a failover or a yield may have released them.
@@ -174,8 +179,14 @@ final class AttemptLocks {
     hasRequestedRelationLocks = true;
     attempt.lifecycle().limitDuration();
     return remote
-        .lockRelations(relationIds, shouldWait)
+        .lockRelations(relationIds, shouldWait, isImplicit)
         .thenRun(() -> attempt.writes().setLockedRelationIds(relationIds));
+  }
+
+  /** Precedes a commit. A range deletion has no keys for whose locks it could queue. */
+  CompletableFuture<Void> lockDeletedRelations() {
+    List<byte[]> startKeys = attempt.writes().listRangeDeletionStarts();
+    return startKeys.isEmpty() ? DONE : remote.excludeRowLocks(startKeys);
   }
 
   /**
@@ -201,7 +212,8 @@ final class AttemptLocks {
     }
     attempt.lifecycle().limitDuration();
     boolean shouldWait = contention.canWaitForRetryLocks();
-    return requestRelationLocks(lost == null ? Set.of() : lost.getRelationIdsToLock(), shouldWait)
+    return requestRelationLocks(
+            lost == null ? Set.of() : lost.getRelationIdsToLock(), shouldWait, true)
         .thenCompose(
             _ ->
                 lost == null || lost.listReadsToLock().isEmpty()
@@ -227,7 +239,8 @@ final class AttemptLocks {
     if (keys.isEmpty()) {
       return TRUE;
     }
-    return lockKeys(keys, true, LockKind.SPECULATIVE)
+    boolean shouldWait = contention.canWaitForRetryLocks();
+    return lockKeys(keys, shouldWait, LockKind.SPECULATIVE)
         .thenCompose(
             isCurrent ->
                 isCurrent || !isReader()
@@ -235,7 +248,8 @@ final class AttemptLocks {
                     : keepSnapshotIfEarlierReadsChanged(firstReadIndex))
         .exceptionallyCompose(
             failure ->
-                !hasWritesOrRequestedLocks() && Attempt.hasReason(failure, Reason.DEADLOCK)
+                (!hasWritesOrRequestedLocks() && Attempt.hasReason(failure, Reason.DEADLOCK))
+                        || (!shouldWait && Attempt.hasReason(failure, Reason.LOCK_NOT_AVAILABLE))
                     ? TRUE
                     : CompletableFuture.failedFuture(failure));
   }
@@ -300,7 +314,7 @@ final class AttemptLocks {
   CompletableFuture<Void> confirmLocks() {
     if (hasYieldedRequestedLocks) {
       hasYieldedRequestedLocks = false;
-      confirmation = confirmation.thenCompose(_ -> remote.confirmLocks(false));
+      confirmation = confirmation.thenCompose(_ -> remote.confirmLocks());
     }
     return confirmation;
   }

@@ -5,13 +5,33 @@ import io.turnstile.sequencer.protocol.LockEpoch;
 import io.turnstile.sequencer.protocol.LockKind;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The origin's record of one transaction's locks on keys. One thread uses it at a time. */
 final class KeyLocks {
-  /** The keys that it has asked for, in that order, and how each is known to be locked. */
-  private final LinkedHashMap<Long, Optional<LockKind>> kindsByHash = new LinkedHashMap<>();
+  /**
+   * @param kind how the key is known to be locked, or null
+   * @param explicitKey the key, if the attempt has locked it explicitly
+   */
+  private record KeyLock(@Nullable LockKind kind, byte @Nullable [] explicitKey) {
+    static final KeyLock REQUESTED = new KeyLock(null, null);
+
+    long countKeyBytes() {
+      return explicitKey == null ? 0 : explicitKey.length;
+    }
+  }
+
+  private static final int HEAP_BYTES_PER_LOCK = 80;
+
+  /** The keys that it has asked for, in that order. */
+  private final LinkedHashMap<Long, KeyLock> locksByHash = new LinkedHashMap<>();
+
+  /** The sum of {@link KeyLock#countKeyBytes} over {@link #locksByHash}. */
+  private long explicitKeyBytes;
 
   /** The epoch in which the keys that are known to be locked were granted. */
   private @Nullable LockEpoch epoch;
@@ -23,19 +43,25 @@ final class KeyLocks {
   private int firstExplicitIndex;
 
   int getCount() {
-    return kindsByHash.size();
+    return locksByHash.size();
+  }
+
+  long estimateHeapBytes() {
+    return (long) HEAP_BYTES_PER_LOCK * getCount() + explicitKeyBytes;
   }
 
   /** The sequencer can omit or revoke any other kind, so only an explicit lock serves as one. */
   boolean isLocked(long hash, LockKind kind) {
-    return kindsByHash
-        .getOrDefault(hash, Optional.empty())
-        .filter(held -> held == LockKind.EXPLICIT || kind != LockKind.EXPLICIT)
-        .isPresent();
+    LockKind held = getLock(hash).kind;
+    return held == LockKind.EXPLICIT || (held != null && kind != LockKind.EXPLICIT);
+  }
+
+  private KeyLock getLock(long hash) {
+    return locksByHash.getOrDefault(hash, KeyLock.REQUESTED);
   }
 
   boolean wasRequested(long hash) {
-    return kindsByHash.containsKey(hash);
+    return locksByHash.containsKey(hash);
   }
 
   Optional<LockEpoch> findEpoch() {
@@ -48,7 +74,7 @@ final class KeyLocks {
   }
 
   void addRequested(long[] hashes) {
-    Arrays.stream(hashes).forEach(hash -> kindsByHash.putIfAbsent(hash, Optional.empty()));
+    Arrays.stream(hashes).forEach(hash -> locksByHash.putIfAbsent(hash, KeyLock.REQUESTED));
   }
 
   void addGranted(long[] hashes, LockKind kind, LockEpoch grantEpoch) {
@@ -56,7 +82,26 @@ final class KeyLocks {
       forgetGrants();
       epoch = grantEpoch;
     }
-    Arrays.stream(hashes).forEach(hash -> kindsByHash.put(hash, Optional.of(kind)));
+    Arrays.stream(hashes)
+        .forEach(hash -> locksByHash.put(hash, new KeyLock(kind, getLock(hash).explicitKey)));
+  }
+
+  /** Adds granted {@code keys} to {@link #listExplicitKeys}. */
+  void addExplicitKeys(List<byte[]> keys) {
+    for (byte[] key : keys) {
+      long hash = KeyHashes.hashKey(key);
+      KeyLock lock = getLock(hash);
+      explicitKeyBytes += key.length - lock.countKeyBytes();
+      locksByHash.put(hash, new KeyLock(lock.kind, key));
+    }
+  }
+
+  /** Returns the keys that the attempt has locked explicitly and has not released. */
+  List<byte[]> listExplicitKeys() {
+    return locksByHash.values().stream()
+        .map(KeyLock::explicitKey)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Declares explicit locks from {@code index} on, which were granted in {@code grantEpoch}. */
@@ -67,21 +112,28 @@ final class KeyLocks {
     }
   }
 
-  void clearRequiredEpoch() {
+  /** Keeps the locks for a new attempt, which has not asked for them yet. */
+  void startRetry() {
     requiredEpoch = null;
+    explicitKeyBytes = 0;
+    locksByHash.replaceAll((_, lock) -> new KeyLock(lock.kind, null));
   }
 
   /** Makes later requests ask again for the locks that may have been lost. */
   void forgetGrants() {
-    kindsByHash.replaceAll((_, _) -> Optional.empty());
+    locksByHash.replaceAll((_, lock) -> new KeyLock(null, lock.explicitKey));
   }
 
   /** Removes and returns the keys from {@code index} on, which is less than {@link #getCount}. */
   KeyHashes removeFrom(int index) {
     long[] hashes = new long[getCount() - index];
-    Arrays.setAll(hashes, _ -> kindsByHash.pollLastEntry().getKey());
+    for (int i = 0; i < hashes.length; i++) {
+      Map.Entry<Long, KeyLock> last = locksByHash.pollLastEntry();
+      hashes[i] = last.getKey();
+      explicitKeyBytes -= last.getValue().countKeyBytes();
+    }
     if (index <= firstExplicitIndex) {
-      clearRequiredEpoch();
+      requiredEpoch = null;
     }
     return new KeyHashes(hashes);
   }

@@ -64,7 +64,7 @@ public final class ReadSet {
       return switch (read) {
         case PointRead point -> point.digest() == point.seed();
         case RangeRead scan -> scan.lastKey == null;
-        case ExistenceRead _, RevocableRead _ -> false;
+        case ExistenceRead _, RevocableRead _, SnapshotRead _ -> false;
       };
     }
 
@@ -104,6 +104,24 @@ public final class ReadSet {
     @Override
     public void addTo(CommitPlan plan) {
       plan.addPointRead(key, keyHash);
+    }
+  }
+
+  /** A read of one key in {@code source}, which stays open, so that it needs no digest. */
+  record SnapshotRead(byte[] key, Snapshot source) implements Read {
+    @Override
+    public byte[] getFirstKey() {
+      return key;
+    }
+
+    @Override
+    public boolean hasSameResult(Snapshot snapshot) {
+      return Arrays.equals(source.get(key), snapshot.get(key));
+    }
+
+    @Override
+    public void addTo(CommitPlan plan) {
+      plan.addPointRead(key);
     }
   }
 

@@ -3,6 +3,7 @@ package io.turnstile.transaction.attempt;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogKey;
 import io.turnstile.log.Mutation;
+import io.turnstile.log.RowChanges;
 import io.turnstile.runtime.Registration;
 import io.turnstile.sequencer.protocol.KeyHashes;
 import io.turnstile.sequencer.protocol.LockEpoch;
@@ -12,6 +13,7 @@ import io.turnstile.sequencer.protocol.Operation.LockPolicy;
 import io.turnstile.sequencer.protocol.Outcome;
 import io.turnstile.sequencer.protocol.Outcome.ForwardedValue;
 import io.turnstile.sequencer.protocol.ReadFootprint;
+import io.turnstile.sequencer.protocol.RelationLocks;
 import io.turnstile.sequencer.protocol.StagedWrites;
 import io.turnstile.transaction.OriginContext;
 import io.turnstile.transaction.OriginStatistics;
@@ -29,6 +31,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +43,7 @@ public final class RemoteTransaction {
   /** A canceled operation may not have begun to wait yet, so the request is repeated. */
   private static final Duration CANCELLATION_INTERVAL = Duration.ofMillis(50);
 
-  private static final int HEAP_BYTES_PER_LOCK = 80;
+  private static final int HEAP_BYTES_PER_RANGE = 80;
   private static final int REFUSAL_COUNT_TO_LOCK_READS = 3;
 
   private final CommitClient client;
@@ -151,6 +154,7 @@ public final class RemoteTransaction {
     if (hashes.length == 0 && earlierKeys.isEmpty()) {
       if (kind == LockKind.EXPLICIT) {
         earlierEpoch.ifPresent(epoch -> keyLocks.requireEpoch(epoch, firstIndex));
+        keyLocks.addExplicitKeys(keys);
       }
       return CompletableFuture.completedFuture(requiredPosition <= snapshotPosition);
     }
@@ -165,13 +169,15 @@ public final class RemoteTransaction {
                 new KeyHashes(hashes),
                 shouldWait,
                 KeyHashes.ofKeys(earlierKeys),
-                kind))
+                kind,
+                KeyHashes.ofRelations(keys)))
         .thenApply(
             grant -> {
               keyLocks.addGranted(hashes, kind, grant.epoch());
               requireAtLeast(grant.position());
               if (kind == LockKind.EXPLICIT) {
                 keyLocks.requireEpoch(earlierEpoch.orElse(grant.epoch()), firstIndex);
+                keyLocks.addExplicitKeys(keys);
               }
               return requiredPosition <= snapshotPosition;
             });
@@ -211,7 +217,8 @@ public final class RemoteTransaction {
                             remainingKeys,
                             true,
                             KeyHashes.NONE,
-                            lock.kind()),
+                            lock.kind(),
+                            lock.relations()),
                         Optional.of(firstEpoch.orElse(grant.epoch())),
                         result);
                   } else {
@@ -254,7 +261,7 @@ public final class RemoteTransaction {
     return !keyLocks.isLocked(hash, kind) && (kind == LockKind.EXPLICIT || !areWritersBlocked(key));
   }
 
-  /** A lock on a relation or a range delays writers, but excludes no explicit lock. */
+  /** A lock on a relation or a range delays writers, but can be lost without notice. */
   private boolean areWritersBlocked(byte[] key) {
     return (!lockedRelationIds.isEmpty() && lockedRelationIds.contains(Keys.getRelationId(key)))
         || (!lockedRanges.isEmpty()
@@ -273,7 +280,7 @@ public final class RemoteTransaction {
   }
 
   long estimateHeapBytes() {
-    return (long) HEAP_BYTES_PER_LOCK * (getKeyLockCount() + lockedRanges.size());
+    return keyLocks.estimateHeapBytes() + (long) HEAP_BYTES_PER_RANGE * lockedRanges.size();
   }
 
   /** Releases the keys that it has first asked for since {@link #getKeyLockCount} was that. */
@@ -284,10 +291,13 @@ public final class RemoteTransaction {
     }
   }
 
+  /** Afterward {@link #getRequiredPosition} includes the last write to each locked candidate. */
   CompletableFuture<Transaction.Selection> lockAvailable(
       List<byte[]> candidateKeys, int count, long snapshotPosition) {
     KeyHashes candidates = KeyHashes.ofKeys(candidateKeys);
-    return submit(new Operation.LockAvailable(id, snapshotPosition, candidates, count))
+    return submit(
+            new Operation.LockAvailable(
+                id, snapshotPosition, candidates, count, KeyHashes.ofRelations(candidateKeys)))
         .thenApply(
             outcome -> {
               var selected = (Outcome.Selected) outcome;
@@ -299,6 +309,9 @@ public final class RemoteTransaction {
                 keyLocks.requireEpoch(selected.epoch(), findFirstLockIndex(hashes));
               }
               keyLocks.addGranted(hashes, LockKind.EXPLICIT, selected.epoch());
+              keyLocks.addExplicitKeys(
+                  selected.indexes().stream().map(candidateKeys::get).toList());
+              requireAtLeast(selected.position());
               selected
                   .changedIndexes()
                   .forEach(index -> changedHashes.add(candidates.values()[index]));
@@ -307,21 +320,44 @@ public final class RemoteTransaction {
   }
 
   /**
-   * Locks all keys of these relations. The commit ignores key locks from then on: their holders may
-   * be waiting for this transaction.
+   * Makes the writers of these relations wait, and takes {@link RelationLocks} on them. The commit
+   * ignores read protections from then on: their holders may be waiting for this transaction.
    */
-  CompletableFuture<Void> lockRelations(Set<Long> relationIds, boolean shouldWait) {
+  CompletableFuture<Void> lockRelations(
+      Set<Long> relationIds, boolean shouldWait, boolean isImplicit) {
     List<KeyRange> ranges = relationIds.stream().sorted().map(Keys::getRelationRange).toList();
-    return lockAccesses(ranges, ranges, shouldWait).thenRun(() -> lockedRelationIds = relationIds);
+    var relationLocks =
+        new RelationLocks(
+            KeyHashes.ofRelations(ranges.stream().map(KeyRange::start).toList()), isImplicit);
+    return declareAccesses(ranges, ranges, shouldWait, relationLocks)
+        .thenRun(
+            () -> {
+              lockedRanges = ranges;
+              lockedRelationIds = relationIds;
+            });
+  }
+
+  /** Takes {@link RelationLocks} on the relations of {@code keys}, and delays no writer. */
+  CompletableFuture<Void> excludeRowLocks(List<byte[]> keys) {
+    return declareAccesses(
+        List.of(), List.of(), true, new RelationLocks(KeyHashes.ofRelations(keys), false));
   }
 
   /** See {@link Operation.LockAccesses}. */
   CompletableFuture<Void> lockAccesses(
       List<KeyRange> reads, List<KeyRange> writes, boolean shouldWait) {
-    var footprint = new ReadFootprint(0, KeyHashes.NONE, reads);
-    return submit(new Operation.LockAccesses(id, footprint, writes, shouldWait))
-        .thenAccept(this::requirePosition)
+    return declareAccesses(reads, writes, shouldWait, RelationLocks.NONE)
         .thenRun(() -> lockedRanges = reads);
+  }
+
+  private CompletableFuture<Void> declareAccesses(
+      List<KeyRange> reads,
+      List<KeyRange> writes,
+      boolean shouldWait,
+      RelationLocks relationLocks) {
+    var footprint = new ReadFootprint(0, KeyHashes.NONE, reads);
+    return submit(new Operation.LockAccesses(id, footprint, writes, shouldWait, relationLocks))
+        .thenAccept(this::requirePosition);
   }
 
   /**
@@ -335,7 +371,11 @@ public final class RemoteTransaction {
     }
     return submit(
             new Operation.LockAccesses(
-                id, Objects.requireNonNull(lastSubmittedReads), List.of(), true))
+                id,
+                Objects.requireNonNull(lastSubmittedReads),
+                List.of(),
+                true,
+                RelationLocks.NONE))
         .thenAccept(this::requirePosition);
   }
 
@@ -362,20 +402,60 @@ public final class RemoteTransaction {
       StagedWrites stagedWrites) {
     List<Mutation> mutations = plan.getMutations();
     ReadFootprint reads = plan.buildFootprint();
-    var commit =
+    LockPolicy writePolicy =
+        lockedRelationIds.isEmpty() ? policy : LockPolicy.IGNORE_READ_PROTECTIONS;
+    return submitCommit(
         new Operation.Commit(
             id,
             userName,
             reads,
             mutations,
-            mutations.isEmpty() || !lockedRelationIds.isEmpty() ? LockPolicy.BYPASS : policy,
-            lastSubmittedReads != null && reads.hasSameKeys(lastSubmittedReads),
+            mutations.isEmpty() ? LockPolicy.BYPASS : writePolicy,
+            isResubmission(reads),
             plan.getSnapshot().getAssumedValues(),
             KeyHashes.ofKeys(postponedKeys),
             requiredLockEpoch,
-            lockedRelationIds.isEmpty() ? stagedWrites : StagedWrites.NONE,
-            plan.getRowChanges());
-    lastSubmittedReads = reads;
+            stagedWrites,
+            plan.getRowChanges()));
+  }
+
+  /**
+   * Like {@link #commit} without writes, for point reads of {@code lockedKeys} whose values hold at
+   * {@code position}.
+   */
+  CompletableFuture<OptionalLong> commitLockedReads(List<byte[]> lockedKeys, long position) {
+    long[] hashes =
+        LongStream.concat(
+                lockedKeys.stream().mapToLong(KeyHashes::hashKey),
+                LongStream.of(KeyHashes.ofRelations(lockedKeys).values()))
+            .toArray();
+    var reads = new ReadFootprint(position, new KeyHashes(hashes), List.of());
+    return submitCommit(
+        new Operation.Commit(
+            id,
+            userName,
+            reads,
+            List.of(),
+            LockPolicy.BYPASS,
+            isResubmission(reads),
+            List.of(),
+            KeyHashes.NONE,
+            findRequiredLockEpoch(),
+            StagedWrites.NONE,
+            RowChanges.NONE));
+  }
+
+  /** Returns the keys that the attempt has locked explicitly and has not released. */
+  List<byte[]> listExplicitKeys() {
+    return keyLocks.listExplicitKeys();
+  }
+
+  private boolean isResubmission(ReadFootprint reads) {
+    return lastSubmittedReads != null && reads.hasSameKeys(lastSubmittedReads);
+  }
+
+  private CompletableFuture<OptionalLong> submitCommit(Operation.Commit commit) {
+    lastSubmittedReads = commit.reads();
     return submit(commit)
         .thenApply(
             outcome -> {
@@ -427,25 +507,17 @@ public final class RemoteTransaction {
 
   /** Keeps the locks for a new attempt, which has not asked for them yet. */
   void startRetry() {
-    keyLocks.clearRequiredEpoch();
+    keyLocks.startRetry();
     wasRetried = true;
   }
 
-  /**
-   * Ends {@link #yieldLocks}, and fails with {@code CONFLICT} if an explicit lock was lost.
-   *
-   * @param shouldRelease whether the same request releases all locks
-   */
-  CompletableFuture<Void> confirmLocks(boolean shouldRelease) {
+  /** Ends {@link #yieldLocks}, and fails with {@code CONFLICT} if an explicit lock was lost. */
+  CompletableFuture<Void> confirmLocks() {
     hasYielded = false;
     return client
-        .submit(new Operation.ConfirmLocks(id, shouldRelease), recoveryCount, true)
+        .submit(new Operation.ConfirmLocks(id, false), recoveryCount, true)
         .thenAccept(
             outcome -> {
-              if (shouldRelease) {
-                hasSequencerState = false;
-                forgetLocks();
-              }
               LockEpoch epoch = ((Outcome.Locked) outcome).epoch();
               keyLocks.addGranted(KeyHashes.NONE.values(), LockKind.EXPLICIT, epoch);
               if (!findRequiredLockEpoch().orElse(epoch).equals(epoch)) {
@@ -458,7 +530,7 @@ public final class RemoteTransaction {
     return new TransactionException(
         Reason.CONFLICT,
         "could not serialize access: the transaction lost its row locks after a failover,"
-            + " a stall of its node or turnstile.idle_lock_timeout");
+            + " a stall of its node, turnstile.idle_lock_timeout or a deadlock with a table lock");
   }
 
   /** Ends the transaction at the sequencer. No request is sent afterward. */

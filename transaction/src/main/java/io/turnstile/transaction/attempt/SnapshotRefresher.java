@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -213,6 +214,26 @@ final class SnapshotRefresher {
             this::moveToSnapshot)
         .thenAccept(_ -> {})
         .whenComplete((_, failure) -> attempt.recordIfConflict(failure));
+  }
+
+  /**
+   * Returns a position at or after {@code position} at which {@code keys} have the values of the
+   * present snapshot, or fails with {@code CONFLICT}. The attempt stays on its snapshot.
+   */
+  CompletableFuture<Long> requireSameValues(List<byte[]> keys, long position) {
+    Snapshot current = attempt.getSnapshot();
+    var comparedPosition = new AtomicLong();
+    context.statistics().refreshCount.increment();
+    return compareReads(
+            keys.stream().<ReadSet.Read>map(key -> new ReadSet.SnapshotRead(key, current)).toList(),
+            acquireSnapshot(position),
+            (newSnapshot, changedKey) -> {
+              if (changedKey.isPresent()) {
+                throw TransactionException.createReadConflict(Keys.getRelationId(changedKey.get()));
+              }
+              comparedPosition.set(newSnapshot.getPosition());
+            })
+        .thenApply(_ -> comparedPosition.get());
   }
 
   /**

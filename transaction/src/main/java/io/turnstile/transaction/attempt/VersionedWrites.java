@@ -66,6 +66,10 @@ public final class VersionedWrites {
     return history.size();
   }
 
+  void addRangeDeletionStartsTo(List<byte[]> keys) {
+    rangeDeletions.forEach(deletion -> keys.add(deletion.mutation().key()));
+  }
+
   int getRangeDeletionCount() {
     return rangeDeletions.size();
   }

@@ -273,6 +273,13 @@ final class WriteSet implements AutoCloseable {
     return layers.stream().flatMap(layer -> layer.buffer().getWrittenKeys(range).stream());
   }
 
+  /** Returns the first key of each deleted range. */
+  List<byte[]> listRangeDeletionStarts() {
+    List<byte[]> keys = new ArrayList<>(0);
+    layers.forEach(layer -> layer.buffer().addRangeDeletionStartsTo(keys));
+    return keys;
+  }
+
   RowCounts getRowCounts() {
     return rowCounts;
   }
@@ -462,12 +469,16 @@ final class WriteSet implements AutoCloseable {
         : StagedWrites.NONE;
   }
 
-  /** Returns a scan of the stages that have keys which {@link #listStagedWrites} omits. */
+  /**
+   * Returns a scan of the stages that have keys which {@link #listStagedWrites} omits. The lock of
+   * a relation has already waited for its row locks.
+   */
   StagedKeyScan scanUnlistedStagedKeys() {
     return new StagedKeyScan(
         getPublishedWriters()
             .filter(writer -> writer.getKeySummary().hasUnlistedKeys())
             .flatMap(writer -> writer.getStages().stream().filter(writer::hasWrites))
+            .filter(stage -> !lockedRelationIds.contains(stage.relationId()))
             .toList());
   }
 

@@ -106,7 +106,9 @@ final class PendingOperation {
           estimateFootprintBytes(commit.reads()) + commit.stagedWrites().countBytes();
       case Operation.AwaitStagedKeys batch -> batch.stagedWrites().countBytes();
       case Operation.LockAccesses lock ->
-          estimateFootprintBytes(lock.reads()) + countRangeBytes(lock.writes());
+          estimateFootprintBytes(lock.reads())
+              + countRangeBytes(lock.writes())
+              + (long) Long.BYTES * lock.relationLocks().relations().values().length;
       case Operation.Lock lock ->
           (long) Long.BYTES * (lock.keys().values().length + lock.postponedLocks().values().length);
       case Operation.Unlock unlock -> (long) Long.BYTES * unlock.keys().values().length;

@@ -116,9 +116,12 @@ public final class ContentionPolicy {
 
   /** Replaces {@link #endAttempt}. */
   public synchronized void recordLoss(LostAttempts.Loss loss) {
+    // A pool gives one connection to many clients, whose unrelated losses must not add up.
+    LostAttempts earlier = conflicts.getLostAttempts();
+    boolean isSameTransaction =
+        isRetry || loss.statementIds().stream().anyMatch(earlier::isRetriedBy);
     LostAttempts attempts =
-        conflicts
-            .getLostAttempts()
+        (isSameTransaction ? earlier : LostAttempts.NONE)
             .add(loss, canWaitForRetryLocks, conflicts.getLockablePredicate());
     statements.setLostAttempts(conflicts, attempts);
     stagingStatementId.ifPresent(statementId -> statements.addStagedLoss(statementId, attempts));

@@ -101,7 +101,7 @@ public record LostAttempts(
   }
 
   boolean isRetriedBy(long statementId) {
-    return isWidened() || statementIds.contains(statementId);
+    return statementIds.contains(statementId);
   }
 
   public List<KeyRange> listReadsToLock() {
@@ -111,7 +111,7 @@ public record LostAttempts(
         : reads;
   }
 
-  /** Returns the relations whose row locks the retry overrides, as a schema change does. */
+  /** Returns the relations that the retry locks as a whole, as a schema change does. */
   public Set<Long> getRelationIdsToLock() {
     return isWidened() ? largeRelationIds : Set.of();
   }
