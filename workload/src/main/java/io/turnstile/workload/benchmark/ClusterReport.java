@@ -55,6 +55,7 @@ public record ClusterReport(
    * The joins.
    *
    * @param p99Ratio write p99 during the joins, over that of the control or else of {@code before}
+   * @param backlogGrowths of each existing node, against the same window
    */
   public record Joins(
       double timeToServeSeconds,
@@ -67,6 +68,7 @@ public record ClusterReport(
       double uploadedCopies,
       double p99Ratio,
       double minThroughputFraction,
+      List<BacklogGrowth> backlogGrowths,
       List<Double> joinerSeconds,
       List<NodeSample> joiners) {}
 
@@ -111,15 +113,18 @@ public record ClusterReport(
             && whole.refusedWriteCount() + whole.unknownWriteCount() == 0;
     double ratePerSecond = plan.saleOptions().ratePerSecond();
     var rate = new OfferedRate(ratePerSecond, ratePerSecond, startSecond);
+    Joins joins = plan.joinerCount() == 0 ? null : summarizeJoins(plan, windows, results, probe);
     boolean isRateSustained =
         windows.entrySet().stream()
-            .filter(entry -> !entry.getKey().equals(PEAK))
-            .allMatch(entry -> rate.isSustained(entry.getValue().load(), startSecond));
+                .filter(entry -> !entry.getKey().equals(PEAK))
+                .allMatch(entry -> rate.isSustained(entry.getValue().load(), startSecond))
+            && (joins == null
+                || joins.backlogGrowths().stream().allMatch(BacklogGrowth::isBounded));
     return new ClusterReport(
         isCorrect && isRateSustained,
         isCorrect,
         isRateSustained,
-        plan.joinerCount() == 0 ? null : summarizeJoins(plan, windows, results, probe),
+        joins,
         windows,
         whole,
         ErrorCount.mergeByState(
@@ -140,9 +145,10 @@ public record ClusterReport(
             .map(result -> Objects.requireNonNull(result.join()))
             .toList();
     List<MachineResult.Join> joiners = nodes.subList(plan.nodeCount(), nodes.size());
-    LoadSummary during = Objects.requireNonNull(windows.get(DURING)).load();
-    LoadSummary baseline =
-        Objects.requireNonNull(windows.get(windows.containsKey(CONTROL) ? CONTROL : BEFORE)).load();
+    Window duringWindow = Objects.requireNonNull(windows.get(DURING));
+    LoadSummary during = duringWindow.load();
+    Window baseline =
+        Objects.requireNonNull(windows.get(windows.containsKey(CONTROL) ? CONTROL : BEFORE));
     var transfer =
         new TransferTotals(
             nodes.stream().limit(plan.nodeCount()).map(MachineResult.Join::atStart).toList(),
@@ -161,8 +167,15 @@ public record ClusterReport(
         transfer.getLogBytesPerSecond(),
         transfer.getSnapshotBytes(),
         transfer.getUploadedCopies(),
-        during.writeLatency().computeP99Ratio(baseline.writeLatency()),
+        during.writeLatency().computeP99Ratio(baseline.load().writeLatency()),
         Json.round(during.minWritesPerSecond() / plan.saleOptions().ratePerSecond()),
+        results.stream()
+            .limit(plan.nodeCount())
+            .map(
+                result ->
+                    BacklogGrowth.compute(
+                        result.intervals(), baseline.range(), duringWindow.range()))
+            .toList(),
         joinerSeconds,
         joiners.stream().map(MachineResult.Join::atEnd).toList());
   }
@@ -236,6 +249,7 @@ public record ClusterReport(
               joins.uploadedCopies(),
               joins.p99Ratio(),
               100 * joins.minThroughputFraction()));
+      lines.add(BacklogGrowth.describeAll(joins.backlogGrowths()));
       if (joins.capacity() != null) {
         lines.add(joins.capacity().describe());
       }

@@ -359,8 +359,15 @@ public final class JoinBenchmark {
             && finalCheck.isPassed()
             && verified.orElse(true)
             && refusedWriteCount + unknownWriteCount == 0;
+    BacklogGrowth backlogGrowth =
+        BacklogGrowth.compute(
+            generator.getIntervals(),
+            new TimeRange(baselineSecond, joinSecond),
+            new TimeRange(joinSecond, measurement.joinEndSecond()));
     boolean isRateSustained =
-        rate.isSustained(before, baselineSecond) && rate.isSustained(during, joinSecond);
+        rate.isSustained(before, baselineSecond)
+            && rate.isSustained(during, joinSecond)
+            && backlogGrowth.isBounded();
     double minThroughputFraction =
         LongStream.range(joinSecond, measurement.joinEndSecond())
             .mapToDouble(
@@ -394,7 +401,10 @@ public final class JoinBenchmark {
         before.maxBacklogMillis() > MAX_BASELINE_BACKLOG_MILLIS,
         during.writeLatency().computeP99Ratio(before.writeLatency()),
         Json.round(minThroughputFraction),
+        backlogGrowth,
         refusedWriteCount,
+        loads.stream().mapToLong(LoadSummary::expiredWriteCount).sum(),
+        loads.stream().mapToLong(LoadSummary::serverErrorWriteCount).sum(),
         unknownWriteCount,
         whole.outOfOrderPerThousand(),
         firstReadCheck.getCount(Violation.MISSING_TRANSACTION)

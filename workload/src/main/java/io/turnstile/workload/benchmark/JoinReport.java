@@ -41,7 +41,10 @@ public record JoinReport(
     boolean baselineHadBacklog,
     double p99Ratio,
     double minThroughputFraction,
+    BacklogGrowth backlogGrowth,
     long refusedWriteCount,
+    long expiredWriteCount,
+    long serverErrorWriteCount,
     long unknownWriteCount,
     double outOfOrderPerThousand,
     long missingCount,
@@ -124,6 +127,7 @@ public record JoinReport(
             baselineHadBacklog ? " (OVERLOADED: discard the ratios)" : ""));
     lines.add(formatLine("during", "%s", during.describe()));
     lines.add(formatLine("after", "%s", after.describe()));
+    lines.add(BacklogGrowth.describeAll(List.of(backlogGrowth)));
     if (newReplica != null) {
       lines.add(
           formatLine(
@@ -137,11 +141,13 @@ public record JoinReport(
     lines.add(
         formatLine(
             "writes",
-            "p99 ratio %.2f, slowest second %.0f%% of the offered rate, %.1f per thousand out of key order, %d refused, %d unknown",
+            "p99 ratio %.2f, slowest second %.0f%% of the offered rate, %.1f per thousand out of key order, %d refused (%d expired arrivals, %d server errors), %d unknown",
             p99Ratio,
             100 * minThroughputFraction,
             outOfOrderPerThousand,
             refusedWriteCount,
+            expiredWriteCount,
+            serverErrorWriteCount,
             unknownWriteCount));
     errors.forEach(error -> lines.add(error.describe()));
     lines.add(formatLine("first reads", "%s", firstReadCheck.describe()));

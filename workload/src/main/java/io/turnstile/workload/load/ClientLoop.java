@@ -55,23 +55,24 @@ record ClientLoop(
   private void runTransaction(long arrivalMicros) {
     Operation operation = client.get();
     Outcome outcome = Outcome.ABORTED;
-    for (int retryCount = 0;
-        outcome == Outcome.ABORTED && EpochClock.getMicros() < arrivalMicros + TIMEOUT_MICROS;
-        retryCount++) {
-      if (retryCount > 0) {
+    int attemptCount = 0;
+    while (outcome == Outcome.ABORTED && EpochClock.getMicros() < arrivalMicros + TIMEOUT_MICROS) {
+      if (attemptCount > 0) {
         metrics.count(Counter.RETRIES);
-        long maxDelayMicros = Math.min(MAX_RETRY_DELAY_MICROS, 250L << Math.min(retryCount, 16));
+        long maxDelayMicros = Math.min(MAX_RETRY_DELAY_MICROS, 250L << Math.min(attemptCount, 16));
         EpochClock.sleepMicros(ThreadLocalRandom.current().nextLong(maxDelayMicros));
       }
       outcome = attempt(operation);
       operation.recordOutcome(outcome);
+      attemptCount++;
     }
     if (outcome == Outcome.ACKNOWLEDGED) {
       metrics.recordAcknowledgment(category, operation, arrivalMicros, EpochClock.getMicros());
     } else if (category == Category.READ) {
       metrics.count(Counter.FAILED_READS);
     } else if (category != Category.MAINTENANCE) {
-      metrics.count(outcome == Outcome.UNKNOWN ? Counter.UNKNOWN_WRITES : Counter.REFUSED_WRITES);
+      Counter refusal = attemptCount == 0 ? Counter.EXPIRED_WRITES : Counter.SERVER_ERROR_WRITES;
+      metrics.count(outcome == Outcome.UNKNOWN ? Counter.UNKNOWN_WRITES : refusal);
     }
   }
 

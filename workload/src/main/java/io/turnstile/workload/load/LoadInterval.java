@@ -35,7 +35,10 @@ public record LoadInterval(
     long backlogMicros) {
   /** Events other than acknowledgments. */
   public enum Counter {
-    REFUSED_WRITES,
+    /** The last attempt ended with an error, and did not commit. */
+    SERVER_ERROR_WRITES,
+    /** Timed out in the backlog, before any attempt. */
+    EXPIRED_WRITES,
     UNKNOWN_WRITES,
     FAILED_READS,
     RETRIES,

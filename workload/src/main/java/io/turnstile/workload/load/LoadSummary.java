@@ -11,6 +11,8 @@ import java.util.TreeMap;
  * Throughput and latency over consecutive seconds.
  *
  * @param refusedWriteCount writes that were rejected or timed out, and definitely did not commit
+ * @param expiredWriteCount the refused writes that timed out in the backlog, before any attempt
+ * @param serverErrorWriteCount the other refused writes, whose last attempt ended with an error
  * @param outOfOrderPerThousand a lower bound; see {@link CommitOrder}
  */
 public record LoadSummary(
@@ -23,6 +25,8 @@ public record LoadSummary(
     LatencySummary slowWriteLatency,
     LatencySummary readLatency,
     long refusedWriteCount,
+    long expiredWriteCount,
+    long serverErrorWriteCount,
     long unknownWriteCount,
     long failedReadCount,
     long retryCount,
@@ -49,6 +53,8 @@ public record LoadSummary(
           .operationCounts()
           .forEach((name, count) -> operationCounts.merge(name, count, Long::sum));
     }
+    long serverErrorCount = sumCounter(intervals, Counter.SERVER_ERROR_WRITES);
+    long expiredCount = sumCounter(intervals, Counter.EXPIRED_WRITES);
     return new LoadSummary(
         intervals.size(),
         Json.round(writeCounts.getSum() / seconds),
@@ -58,7 +64,9 @@ public record LoadSummary(
         LatencySummary.summarize(intervals, Category.PURCHASE),
         LatencySummary.summarize(intervals, Category.SLOW_WRITE),
         LatencySummary.summarize(intervals, Category.READ),
-        sumCounter(intervals, Counter.REFUSED_WRITES),
+        expiredCount + serverErrorCount,
+        expiredCount,
+        serverErrorCount,
         sumCounter(intervals, Counter.UNKNOWN_WRITES),
         sumCounter(intervals, Counter.FAILED_READS),
         sumCounter(intervals, Counter.RETRIES),
@@ -78,13 +86,20 @@ public record LoadSummary(
     boolean isReadOnly = writeLatency.count() == 0 && readLatency.count() > 0;
     return String.format(
         Locale.ROOT,
-        "%,.0f writes/s, %,.0f reads/s, %s, %d retries, %d refused, %d unknown, backlog %.0f ms",
+        "%,.0f writes/s, %,.0f reads/s, %s, %d retries, %d refused, %d unknown, backlog %.0f ms%s",
         writesPerSecond,
         readsPerSecond,
         (isReadOnly ? readLatency : writeLatency).describe(),
         retryCount,
         refusedWriteCount + failedReadCount,
         unknownWriteCount,
-        maxBacklogMillis);
+        maxBacklogMillis,
+        refusedWriteCount == 0
+            ? ""
+            : " (refused writes: "
+                + expiredWriteCount
+                + " expired arrivals, "
+                + serverErrorWriteCount
+                + " server errors)");
   }
 }

@@ -45,6 +45,8 @@ final class OfferedRateTest {
         0,
         0,
         0,
+        0,
+        0,
         Map.of());
   }
 }

@@ -114,6 +114,42 @@ final class LoadGeneratorTest {
     assertThat(workload.check(endpoints).violations()).containsKey(Violation.DEPENDENCY_CYCLE);
   }
 
+  @Test
+  void separatesExpiredArrivalsFromServerErrors() {
+    LoadSummary expired = runFailingWrites(EpochClock.getSeconds() - 60);
+    assertThat(expired.expiredWriteCount()).isPositive().isEqualTo(expired.refusedWriteCount());
+    assertThat(expired.serverErrorWriteCount()).isZero();
+
+    LoadSummary rejected = runFailingWrites(EpochClock.getSeconds());
+    assertThat(rejected.serverErrorWriteCount())
+        .isPositive()
+        .isEqualTo(rejected.refusedWriteCount());
+    assertThat(rejected.expiredWriteCount()).isZero();
+  }
+
+  /** The writes arrive in {@code epochSecond}. */
+  private static LoadSummary runFailingWrites(long epochSecond) {
+    Operation failingWrite =
+        new Operation() {
+          @Override
+          public String getName() {
+            return "FAILING_WRITE";
+          }
+
+          @Override
+          public void attempt(Session session) throws SQLException {
+            throw new SQLException("permission denied", "42501");
+          }
+        };
+    var schedule = new ArrivalSchedule(100, epochSecond * EpochClock.MICROS_PER_SECOND, 0, _ -> 1);
+    schedule.endAt((epochSecond + 1) * EpochClock.MICROS_PER_SECOND);
+    var metrics = new LoadMetrics();
+    var session = new Session(endpoints, 0, List.of(), new CommitOrder());
+    new ClientLoop(Category.WRITE, () -> failingWrite, session, schedule, metrics, () -> false)
+        .run();
+    return LoadSummary.summarize(List.of(metrics.takeInterval(0, 0)), 0, 1);
+  }
+
   /** The only client stalls in its first write, so nothing ends within the window. */
   @Test
   void countsWritesThatEndOrBeginAfterTheirWindow() {
