@@ -96,9 +96,11 @@ public final class JvmOptions {
     if (heapBytes >= 512L << 20 && areHugePagesOnRequest()) {
       options.add("-XX:+UseTransparentHugePages");
     }
-    if (plan.getMaxProcessorCount() < Runtime.getRuntime().availableProcessors()) {
-      options.add(formatOption("-XX:ActiveProcessorCount=", plan.getMaxProcessorCount()));
-    }
+    // Always set, or a joiner's temporary affinity mask would size its thread pools.
+    options.add(
+        formatOption(
+            "-XX:ActiveProcessorCount=",
+            Math.min(plan.getMaxProcessorCount(), Runtime.getRuntime().availableProcessors())));
     return options;
   }
 

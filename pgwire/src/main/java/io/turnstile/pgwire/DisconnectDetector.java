@@ -48,6 +48,11 @@ final class DisconnectDetector {
     messagePhase.incrementAndGet();
   }
 
+  /** Thread-safe. */
+  boolean isInsideMessage() {
+    return messagePhase.get() % 2 == 1;
+  }
+
   void startChecks() {
     // The checks of all connections share the timer's wake-ups.
     long intervalNanos = CHECK_INTERVAL.toNanos();

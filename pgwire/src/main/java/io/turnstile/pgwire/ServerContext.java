@@ -30,6 +30,7 @@ final class ServerContext {
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("client-timer").daemon().factory());
 
+  private final RequestMeter requestMeter = new RequestMeter();
   private final LongAdder refusedConnectionCount = new LongAdder();
 
   /** Guarded by the monitor. */
@@ -53,6 +54,10 @@ final class ServerContext {
 
   SocketPoller getPoller() {
     return poller;
+  }
+
+  RequestMeter getRequestMeter() {
+    return requestMeter;
   }
 
   Scheduler getScheduler() {

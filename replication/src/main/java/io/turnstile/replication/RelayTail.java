@@ -151,6 +151,11 @@ public final class RelayTail implements Tail {
     return current == null ? OptionalInt.empty() : current.getUpstreamNodeId();
   }
 
+  /** Returns whether a node that serves or votes may be taking the tail from this one. */
+  public boolean hasUrgentSubscriber() {
+    return server.hasUrgentSubscriber();
+  }
+
   public TailStatistics getStatistics() {
     TailFollower current = follower;
     return new TailStatistics(

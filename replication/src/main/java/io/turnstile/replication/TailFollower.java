@@ -333,6 +333,7 @@ final class TailFollower implements TailSubscription.Listener {
     upstreamEnd = new LogPosition(Long.MAX_VALUE);
     consensusPositionAtSubscription = context.changeLog().getConsensusPosition();
     nextReturnTick = tickCount + RETURN_INTERVAL_TICKS;
+    started.setCoalescing(!isServing && !isVoter);
     started.sendPolls();
   }
 

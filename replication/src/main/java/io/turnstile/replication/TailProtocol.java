@@ -33,13 +33,15 @@ final class TailProtocol {
    *
    * @param receivedBytes how much of the batch after {@code cursor} the subscriber already has
    * @param maxReplyBytes the batch bytes in each reply from now on, up to {@link #MAX_REPLY_BYTES}
+   * @param toleratesDelay whether the subscriber neither serves nor votes; 0.4.0 sends false
    */
   record Poll(
       long subscriptionId,
       long sequence,
       Optional<Cursor> cursor,
       int receivedBytes,
-      int maxReplyBytes) {}
+      int maxReplyBytes,
+      boolean toleratesDelay) {}
 
   /** The next {@code bytes} of an encoded batch of {@code batchBytes} in all. */
   record Fragment(int batchBytes, byte[] bytes) {}

@@ -50,6 +50,7 @@ final class TailServer {
     int maxReplyBytes;
     long replyCount;
     boolean isReadingDisk;
+    boolean toleratesDelay;
 
     int idleTickCount;
     @Nullable Refusal refusal;
@@ -90,6 +91,10 @@ final class TailServer {
 
   synchronized int getSubscriberCount() {
     return subscribers.size();
+  }
+
+  synchronized boolean hasUrgentSubscriber() {
+    return subscribers.values().stream().anyMatch(subscriber -> !subscriber.toleratesDelay);
   }
 
   /** Sends heartbeats and drops ended subscriptions. */
@@ -137,6 +142,7 @@ final class TailServer {
     var reply = new CompletableFuture<Reply>();
     subscriber.polls.add(reply);
     subscriber.idleTickCount = 0;
+    subscriber.toleratesDelay = poll.toleratesDelay();
     subscriber.maxReplyBytes =
         Math.clamp(
             poll.maxReplyBytes(), TailProtocol.MIN_REPLY_BYTES, TailProtocol.MAX_REPLY_BYTES);

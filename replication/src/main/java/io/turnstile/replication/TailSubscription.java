@@ -109,7 +109,8 @@ final class TailSubscription {
               pollCount,
               pollCount == 0 ? Optional.of(cursor) : Optional.empty(),
               pollCount == 0 ? partialBatch.getReceivedBytes() : 0,
-              replySizeLimit.getBytes());
+              replySizeLimit.getBytes(),
+              /* toleratesDelay= */ isCoalescing);
       eventLoop.onCompletion(
           network.call(
               upstream.getPeerAddress(),

@@ -57,7 +57,7 @@ final class TailServerTest {
         network.call(
             ADDRESS,
             TailProtocol.POLL,
-            new TailProtocol.Poll(1, 0, Optional.of(start), 0, TailProtocol.MAX_REPLY_BYTES),
+            new TailProtocol.Poll(1, 0, Optional.of(start), 0, TailProtocol.MAX_REPLY_BYTES, false),
             TIMEOUT);
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(probeServer().bounds()).isPresent();
@@ -65,6 +65,30 @@ final class TailServerTest {
     assertThat(probeServer().bounds()).isEmpty();
     pendingReads.remove().run();
     assertThat(probeServer().bounds()).isPresent();
+  }
+
+  @Test
+  void reportsSubscribersThatTolerateNoDelay() {
+    var log =
+        SegmentedChangeLog.open(
+            process,
+            Path.of("/log"),
+            new ChangeLogConfiguration(1 << 30, Duration.ofDays(1), 4 << 10, 4 << 10, 0));
+    Cursor start = Cursor.createInitial(new UUID(1, 1));
+    log.reset(start);
+    var server = new TailServer(log, Runnable::run, start::position);
+    server.register(network);
+
+    sendPoll(new TailProtocol.Poll(1, 0, Optional.of(start), 0, 4096, /* toleratesDelay= */ true));
+    assertThat(server.getSubscriberCount()).isOne();
+    assertThat(server.hasUrgentSubscriber()).isFalse();
+    sendPoll(new TailProtocol.Poll(1, 1, Optional.empty(), 0, 4096, /* toleratesDelay= */ false));
+    assertThat(server.hasUrgentSubscriber()).isTrue();
+  }
+
+  private void sendPoll(TailProtocol.Poll poll) {
+    var _ = network.call(ADDRESS, TailProtocol.POLL, poll, TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(1));
   }
 
   private TailProtocol.Status probeServer() {

@@ -48,6 +48,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -70,8 +71,9 @@ public final class Node {
   private static final Logger logger = LoggerFactory.getLogger(Node.class);
 
   private final NodeConfiguration configuration;
-  private final SystemEnvironment environment = new SystemEnvironment();
-  private final WriteStatistics writeStatistics = new WriteStatistics(environment);
+  private final SystemEnvironment environment;
+  private final SharingService sharing;
+  private final WriteStatistics writeStatistics;
 
   private final WarmUpGate warmUpGate = new WarmUpGate(this::sampleWarmUpState, System::nanoTime);
   private final MemoryPlan.ClientBudgets budgets;
@@ -89,8 +91,15 @@ public final class Node {
   private volatile @Nullable SubscriptionService subscriptions;
   private volatile boolean isShuttingDown;
 
-  private Node(NodeConfiguration configuration, Optional<SecretsDirectory> secrets) {
+  private Node(
+      NodeConfiguration configuration,
+      Optional<SecretsDirectory> secrets,
+      SystemEnvironment environment,
+      SharingService sharing) {
     this.configuration = configuration;
+    this.environment = environment;
+    this.sharing = sharing;
+    writeStatistics = new WriteStatistics(environment);
     var memory = new MemoryPlan(configuration.memoryBytes(), Runtime.getRuntime().maxMemory());
     budgets = memory.createClientBudgets();
     maxSqlConnectionCount = memory.getMaxSqlConnectionCount();
@@ -140,16 +149,27 @@ public final class Node {
    * SQL and HTTP do, because it is the critical path.
    */
   public static Node start(NodeConfiguration configuration) {
+    var environment = new SystemEnvironment();
+    // First, so that the rest of the start yields to the clients of other nodes.
+    var sharing = new SharingService(environment, configuration);
     // A node that will fail to start must do so before it registers with the cluster.
     checkAddressesAreFree(configuration);
     Optional<SecretsDirectory> secrets =
         configuration.secretsDirectory().map(SecretsDirectory::new);
     Optional<NodeSecrets> nodeSecrets = secrets.map(Node::openSecrets);
-    var node = new Node(configuration, secrets);
+    var node = new Node(configuration, secrets, environment, sharing);
     node.core.setClientDrain(
         () -> CompletableFuture.runAsync(node::drainClients, Thread::startVirtualThread));
     node.network.setJoinerCheck(node::isJoiner);
-    node.core.start();
+    node.network.startUploadPacing(node.environment, node::findCommitPeer);
+    var _ =
+        sharing
+            .requestAdmission(
+                new SharingService.Parts(
+                    node.core,
+                    () -> Optional.ofNullable(node.sqlServer),
+                    () -> node.isShuttingDown || node.clientActivity.hasHadClients()))
+            .thenRun(node.core::start);
     ThreadPriorities.startPolling(node.environment, node::getDuty);
     HeapPrefaulter.start(node.environment);
     nodeSecrets.ifPresent(node::startSecrets);
@@ -194,6 +214,23 @@ public final class Node {
   /** A voter that copies a shard is no joiner, because a majority can depend on it. */
   private boolean isJoiner() {
     return core.getLifecycle().getStatus().state() == JoinStatus.State.JOINING && !isVoter();
+  }
+
+  /** Returns a node to which this one's commits travel. A joiner has none, and relays unpaced. */
+  private Optional<Address> findCommitPeer() {
+    int nodeId = core.getLifecycle().getStatus().nodeId();
+    return core.getMembershipView()
+        .getMembership()
+        .filter(_ -> getDuty() != ThreadRole.Duty.JOINING)
+        .flatMap(
+            view ->
+                view.members().stream()
+                    .filter(member -> member.nodeId() != nodeId && member.isServing())
+                    .min(
+                        Comparator.comparing(
+                                (Member member) -> member.nodeId() != view.sequencerNodeId())
+                            .thenComparing(member -> !member.isVoter())))
+        .map(Member::getPeerAddress);
   }
 
   private boolean isVoter() {
@@ -286,6 +323,7 @@ public final class Node {
             writeStatistics,
             verifyService,
             warmUpGate,
+            sharing,
             () -> isShuttingDown);
     statusService.start();
     core.setReadinessCheck(() -> statusService.findNotReadyReason().isEmpty());

@@ -47,6 +47,7 @@ public final class StatusService {
   private final WriteStatistics writeStatistics;
   private final VerifyService verifyService;
   private final WarmUpGate warmUpGate;
+  private final SharingService sharing;
   private final BooleanSupplier isShuttingDown;
   private final Clock clock;
   private final LagTracker lagTracker;
@@ -63,8 +64,10 @@ public final class StatusService {
       WriteStatistics writeStatistics,
       VerifyService verifyService,
       WarmUpGate warmUpGate,
+      SharingService sharing,
       BooleanSupplier isShuttingDown) {
     this.warmUpGate = warmUpGate;
+    this.sharing = sharing;
     this.isShuttingDown = isShuttingDown;
     this.network = network;
     this.core = core;
@@ -97,8 +100,9 @@ public final class StatusService {
       return Optional.of("shutting down");
     }
     Optional<String> reason =
-        core.getConsensus()
-            .getWaitReason()
+        sharing
+            .findAdmissionWait()
+            .or(core.getConsensus()::getWaitReason)
             .or(this::findSequencerSilence)
             .or(core.getOrigin()::getNotServingReason)
             .or(verifyService::findRefusalReason);
@@ -121,6 +125,10 @@ public final class StatusService {
             .findProblem()
             .or(this::updatePromotionWait)
             .or(warmUpGate::findNotReadyReason);
+  }
+
+  private String appendConfinement(String waitReason) {
+    return waitReason + sharing.findWaitReason().map(reason -> "; " + reason).orElse("");
   }
 
   /** A replica has no gate, so the voters' status names the remedy. */
@@ -175,12 +183,14 @@ public final class StatusService {
         Optional.of(join.copyWaitReason())
             .filter(reason -> !reason.isEmpty())
             .or(network::findJoinerRefusal)
+            .or(sharing::findAdmissionWait)
             .or(
                 () ->
                     core.getChangeLog()
                         .findAppendPause()
                         .or(this::findNotReadyReason)
-                        .map(stallDetector::explainWait))
+                        .map(stallDetector::explainWait)
+                        .map(this::appendConfinement))
             .orElse(""),
         join.installedShardCount(),
         join.shardCount(),

@@ -122,7 +122,8 @@ record SystemMachine(
 
   @Override
   public VoterMarkStore openMarkStore(UUID diskId) {
-    return new VoterMarkFile(diskId, stateDirectory, dataDirectory, Path.of("/dev/shm"));
+    return new VoterMarkFile(
+        diskId, stateDirectory, dataDirectory, MemoryDirectory.DEFAULT_FILE_SYSTEM);
   }
 
   /** A host name is no proof, because a clone of this machine can resolve it to itself. */

@@ -8,9 +8,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessMode;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -42,7 +40,7 @@ final class VoterMarkFile implements VoterMarkStore {
   private final String fileName;
   private final Path stateDirectory;
   private final Path dataDirectory;
-  private final Path memoryDirectory;
+  private final Path memoryFileSystem;
 
   /** Null until the first write. */
   private @Nullable List<Output> outputs;
@@ -54,7 +52,7 @@ final class VoterMarkFile implements VoterMarkStore {
     fileName = diskId + ".mark";
     this.stateDirectory = stateDirectory;
     this.dataDirectory = dataDirectory;
-    memoryDirectory = memoryFileSystem.resolve("turnstile-" + System.getProperty("user.name"));
+    this.memoryFileSystem = memoryFileSystem;
   }
 
   @Override
@@ -104,31 +102,12 @@ final class VoterMarkFile implements VoterMarkStore {
 
   private List<Path> listPaths() {
     List<Path> paths = new ArrayList<>();
-    if (prepareMemoryDirectory()) {
-      paths.add(memoryDirectory.resolve(fileName));
-    }
+    MemoryDirectory.prepareDirectory(memoryFileSystem)
+        .ifPresent(directory -> paths.add(directory.resolve(fileName)));
     if (prepareStateDirectory()) {
       paths.add(stateDirectory.resolve(fileName));
     }
     return paths;
-  }
-
-  /** Returns whether the directory exists, and no other user can change it. */
-  private boolean prepareMemoryDirectory() {
-    var permissions = PosixFilePermissions.fromString("rwx------");
-    try {
-      var _ =
-          Files.createDirectory(memoryDirectory, PosixFilePermissions.asFileAttribute(permissions));
-    } catch (IOException | UnsupportedOperationException _) {
-      // It usually exists already, which the next check shows.
-    }
-    try {
-      return Files.getPosixFilePermissions(memoryDirectory, LinkOption.NOFOLLOW_LINKS)
-              .equals(permissions)
-          && Files.getOwner(memoryDirectory).equals(Files.getOwner(Path.of("/proc/self")));
-    } catch (IOException | UnsupportedOperationException unusableDirectory) {
-      return false;
-    }
   }
 
   /** Returns whether the directory exists on another device than the data directory. */

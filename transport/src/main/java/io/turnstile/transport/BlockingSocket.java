@@ -43,6 +43,11 @@ abstract sealed class BlockingSocket {
     void shutDownSocket() throws IOException {
       socket.shutdown();
     }
+
+    @Override
+    synchronized long getUnacknowledgedBytes() {
+      return socket.isOpen() ? LinuxCalls.readSendQueueBytes(socket.intValue()) : 0;
+    }
   }
 
   private static final class NioSocket extends BlockingSocket {
@@ -111,6 +116,14 @@ abstract sealed class BlockingSocket {
   /** No read or write may be running or follow, because the descriptor's number is reused. */
   final synchronized void close() {
     channel.unsafe().closeForcibly();
+  }
+
+  /**
+   * Returns the written bytes that the peer's kernel has not acknowledged, or zero if the platform
+   * does not report them. Callable on any thread.
+   */
+  long getUnacknowledgedBytes() {
+    return 0;
   }
 
   /** Returns -1 at the end of the stream. */

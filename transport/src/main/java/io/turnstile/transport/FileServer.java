@@ -128,6 +128,11 @@ final class FileServer implements FileTransferResources.Connection {
   }
 
   @Override
+  public long getUnacknowledgedUploadBytes() {
+    return stream.getUnacknowledgedBytes();
+  }
+
+  @Override
   public void abort(String reason) {
     logger.debug("Aborting a file connection: {}", reason);
     isAborted = true;
@@ -229,15 +234,29 @@ final class FileServer implements FileTransferResources.Connection {
         sendFailure(Reason.HANDLER_FAILED, e);
         return;
       }
-      stream.write(header, buffer.bytes);
+      writePaced(header, buffer.bytes);
       for (int offset = partBytes; offset < slice.lengthBytes(); offset += partBytes) {
         buffer.bytes.clear().limit(Math.min(partBytes, slice.lengthBytes() - offset));
         reader.readPart(slice, offset, buffer.bytes);
-        stream.write(header, buffer.bytes);
+        writePaced(header, buffer.bytes);
       }
     } finally {
       buffer.release();
     }
+  }
+
+  /** Consumes what remains of {@code header}, and then {@code body}. */
+  private void writePaced(ByteBuffer header, ByteBuffer body) throws IOException {
+    UploadPacer pacer = resources.getUploadPacer();
+    int endOffset = body.limit();
+    do {
+      int byteCount =
+          body.position() == endOffset
+              ? 0
+              : pacer.awaitPart(endOffset - body.position(), () -> isAborted);
+      stream.write(header, body.limit(body.position() + byteCount));
+      pacer.recordSentBytes(byteCount);
+    } while (body.position() < endOffset);
   }
 
   private void sendFailure(Reason reason, Throwable failure) throws IOException {

@@ -19,6 +19,11 @@ final class FileTransferResources implements AutoCloseable {
     void checkTimeouts(long nowNanos);
 
     void abort(String reason);
+
+    /** See {@link BlockingSocket#getUnacknowledgedBytes}. */
+    default long getUnacknowledgedUploadBytes() {
+      return 0;
+    }
   }
 
   private static final int SLICE_BYTES = 1 << 20;
@@ -36,6 +41,7 @@ final class FileTransferResources implements AutoCloseable {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("peer-bulk-io").daemon().factory());
   private final SliceReader.Budget openFiles = new SliceReader.Budget();
+  private final UploadPacer uploadPacer = new UploadPacer();
   private final ScheduledExecutorService timer;
 
   /** Limits the whole slices that senders hold to an eighth of the direct memory. */
@@ -68,6 +74,14 @@ final class FileTransferResources implements AutoCloseable {
             ? recordBuffers
             : sliceBuffers)
         .acquireBuffer(sizeBytes);
+  }
+
+  UploadPacer getUploadPacer() {
+    return uploadPacer;
+  }
+
+  long sumUnacknowledgedUploadBytes() {
+    return connections.stream().mapToLong(Connection::getUnacknowledgedUploadBytes).sum();
   }
 
   SliceReader createSliceReader() {

@@ -129,6 +129,11 @@ final class FrameStream {
     }
   }
 
+  /** See {@link BlockingSocket#getUnacknowledgedBytes}. */
+  long getUnacknowledgedBytes() {
+    return socket.getUnacknowledgedBytes();
+  }
+
   /** Fails the reads and writes that are blocked, and later ones. */
   void abort() {
     socket.abort();

@@ -1,7 +1,9 @@
 package io.turnstile.transport;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -17,11 +19,13 @@ final class LinuxCalls {
   static final long MAP_FAILED = -1;
 
   private static final int F_SETFL = 4;
+  private static final int SIOCOUTQ = 0x5411;
   private static final int PROT_READ_WRITE = 3;
   private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
   private static final int MADV_HUGEPAGE = 14;
 
   private static final MemorySegment FCNTL = findFunction("fcntl");
+  private static final MemorySegment IOCTL = findFunction("ioctl");
   private static final MemorySegment MMAP = findFunction("mmap");
   private static final MemorySegment MUNMAP = findFunction("munmap");
   private static final MemorySegment MADVISE = findFunction("madvise");
@@ -36,6 +40,15 @@ final class LinuxCalls {
 
   static boolean tryMakeBlocking(int descriptor) {
     return (int) callFunction(FCNTL, descriptor, F_SETFL, 0, 0, 0) == 0;
+  }
+
+  /** Returns the unsent and the unacknowledged bytes of a TCP socket, or zero after an error. */
+  static int readSendQueueBytes(int descriptor) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment byteCount = arena.allocate(JAVA_INT);
+      var _ = callFunction(IOCTL, descriptor, SIOCOUTQ, byteCount.address(), 0, 0);
+      return byteCount.get(JAVA_INT, 0);
+    }
   }
 
   /** Returns the address of new memory, which takes no page until it is touched. */

@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -99,6 +100,23 @@ public final class NettyNetwork implements Network, AutoCloseable {
    */
   public void allowRestrictedCalls(Collection<String> allowedMethodNames) {
     allowedMethodNames.forEach(name -> restrictedMethodIds.add(name.hashCode()));
+  }
+
+  /**
+   * From now on, paces the responses of all bulk methods by the queueing delay that they cause on
+   * the path to a peer. Call it at most once.
+   *
+   * @param peerSupplier must not block; while it returns no peer, uploads are not paced
+   */
+  public void startUploadPacing(Environment environment, Supplier<Optional<Address>> peerSupplier) {
+    new UploadMonitor(
+            environment.getClock(),
+            createEventLoop(environment, "upload-monitor", TrafficClass.CONTROL),
+            this,
+            fileResources.getUploadPacer(),
+            fileResources::sumUnacknowledgedUploadBytes,
+            peerSupplier)
+        .start();
   }
 
   /** Returns why a peer has refused this node as a joiner within the last seconds, if one has. */
