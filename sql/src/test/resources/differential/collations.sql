@@ -22,3 +22,10 @@ SELECT attname, attcollation FROM pg_attribute WHERE attrelid = 'fans'::regclass
 ALTER TABLE fans ALTER code TYPE text
 ALTER TABLE fans ALTER name TYPE text COLLATE "C"
 SELECT id FROM fans WHERE lower(name) = 'bjÖrk'
+-- CREATE TABLE AS keeps the collation of each result column
+CREATE TABLE collated_source (ascii_name text COLLATE "C", name varchar(5), names text[] COLLATE "C")
+INSERT INTO collated_source VALUES ('É', 'É', '{É}')
+CREATE TABLE collated_copy AS SELECT *, ascii_name || name AS joined, name COLLATE "C" AS explicit, ascii_name COLLATE "default" AS reset, (SELECT max(ascii_name) FROM collated_source) AS nested, length(ascii_name) AS size FROM collated_source
+SELECT lower(ascii_name), lower(name), lower(names[1]), lower(joined), lower(explicit), lower(reset), lower(nested), size FROM collated_copy
+CREATE TABLE collated_union AS SELECT ascii_name FROM collated_source UNION SELECT 'Ö' WITH NO DATA
+INSERT INTO collated_union VALUES ('É') RETURNING lower(ascii_name)

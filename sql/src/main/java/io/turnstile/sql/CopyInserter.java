@@ -86,7 +86,7 @@ final class CopyInserter implements RowInserter {
     for (int i = 0; i < defaultedColumnIndexes.length; i++) {
       row[defaultedColumnIndexes[i]] = defaults.get(i).evaluate(frame);
     }
-    writer.checkRow(frame, row);
+    writer.completeRow(frame, row);
     writer.insertRow(frame, row);
     rowCount++;
   }

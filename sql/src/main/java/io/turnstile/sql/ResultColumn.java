@@ -1,5 +1,6 @@
 package io.turnstile.sql;
 
+import io.turnstile.sql.type.Collation;
 import io.turnstile.sql.type.SqlType;
 import java.util.List;
 
@@ -11,9 +12,18 @@ import java.util.List;
  * @param attributeNumber the {@code attnum} of that column, or 0
  */
 public record ResultColumn(
-    String name, SqlType type, int typeModifier, long tableOid, int attributeNumber) {
+    String name,
+    SqlType type,
+    int typeModifier,
+    long tableOid,
+    int attributeNumber,
+    Collation collation) {
   public ResultColumn(String name, SqlType type, int typeModifier) {
-    this(name, type, typeModifier, 0, 0);
+    this(name, type, typeModifier, 0, 0, Collation.DEFAULT);
+  }
+
+  public ResultColumn withCollation(Collation newCollation) {
+    return new ResultColumn(name, type, typeModifier, tableOid, attributeNumber, newCollation);
   }
 
   /** Returns whether a client sees no difference; a new label of an enum makes none. */

@@ -9,6 +9,7 @@ import io.turnstile.sql.parser.ExpressionSyntax;
 import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.SchemaStatement;
+import io.turnstile.sql.type.Collation;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
 import io.turnstile.transaction.Transaction;
@@ -93,10 +94,12 @@ record TableFromQuery(
           SqlState.INVALID_TABLE_DEFINITION,
           "column \"" + columnName + "\" has pseudo-type " + type);
     }
-    return Parser.parseTypeName(
-        type.getScalarType().getKind() == SqlType.Kind.ENUM
-            ? type.getScalarType().getEnumType().fullName().formatQualified()
-                + (type.isArray() ? "[]" : "")
-            : TypeModifiers.formatType(type, column.typeModifier()));
+    ExpressionSyntax.TypeName name =
+        Parser.parseTypeName(
+            type.getScalarType().getKind() == SqlType.Kind.ENUM
+                ? type.getScalarType().getEnumType().fullName().formatQualified()
+                    + (type.isArray() ? "[]" : "")
+                : TypeModifiers.formatType(type, column.typeModifier()));
+    return column.collation() == Collation.DEFAULT ? name : name.withCollation(column.collation());
   }
 }

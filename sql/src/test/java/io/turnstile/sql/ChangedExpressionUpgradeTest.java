@@ -36,7 +36,8 @@ final class ChangedExpressionUpgradeTest {
         CREATE TABLE seats (
           id int PRIMARY KEY, code text DEFAULT '12', rate real DEFAULT 0.1, other int DEFAULT 5,
           pattern text DEFAULT '^1{01}', control text COLLATE "C" DEFAULT chr(133),
-          kind varchar DEFAULT 'a ', fixed char(3) DEFAULT 'z')""");
+          kind varchar DEFAULT 'a ', fixed char(3) DEFAULT 'z',
+          opens_at time DEFAULT '19:00', duration interval DEFAULT '4 hours')""");
     database.query("INSERT INTO seats VALUES (1)");
   }
 
@@ -51,6 +52,7 @@ final class ChangedExpressionUpgradeTest {
         Arguments.of(3, "(fixed, 1) NOT IN (('z '::text, 1), ('y', 1))"),
         Arguments.of(3, "(kind, 1) IN (('a'::char(3), 1), ('b', 1))"),
         Arguments.of(3, "rate IN (0.1, 0.2, other)"),
+        Arguments.of(3, "nullif(opens_at, duration) + '6 hours' > '24:00'"),
         Arguments.of(3, "kind NOT IN ('a'::char(3), 'b'::char(3), fixed)"));
   }
 
@@ -117,6 +119,8 @@ final class ChangedExpressionUpgradeTest {
         "code ~ '^\\d{0,10}$'",
         "control ~ '[[:cntrl:]]'",
         "rate IN (0.1, 0.2)",
+        "nullif(other, id) = 5",
+        "nullif(opens_at, '00:00') = '19:00'",
         "(other, code) IN ((5, '12'), (6, '13'))",
         "(fixed, lower(code)) IN (('z'::char(3), '12'), ('y', '13'))",
         "other IN (-1, 5, id + 1)",

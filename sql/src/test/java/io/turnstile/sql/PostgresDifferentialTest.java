@@ -496,6 +496,17 @@ class PostgresDifferentialTest {
 
   @ParameterizedTest
   @MethodSource("getSeeds")
+  void storedGeneratedValuesMatchPostgres(long seed) {
+    var generator = new GeneratedColumnGenerator(seed);
+    for (int i = 0; i < SCHEMA_CHANGES_PER_SEED; i++) {
+      List<String> statements = generator.generateScenario();
+      statements.forEach(this::compareOutcomes);
+      assertThat(String.join("\n", differences)).as("seed=%d %s", seed, statements).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
   void generatedVolatileCallsMatchPostgres(long seed) {
     var generator = new VolatileCallGenerator(seed);
     generator.generateSchema().forEach(this::compareOutcomes);

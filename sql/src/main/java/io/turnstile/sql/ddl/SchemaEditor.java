@@ -410,7 +410,7 @@ public final class SchemaEditor {
           @Nullable Object[] row = Arrays.copyOf(oldRow, newTable.columns().size());
           newValues.forEach(
               (columnIndex, value) -> row[columnIndex] = value.evaluate(frame, oldRow));
-          writer.checkRow(frame, row);
+          writer.completeRow(frame, row, oldTable.columns().size());
           writer.insertRow(frame, row);
         });
     deleteAllRows(oldTable);

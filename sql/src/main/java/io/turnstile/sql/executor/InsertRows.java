@@ -6,6 +6,7 @@ import io.turnstile.sql.catalog.TableReplication;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -60,7 +61,7 @@ public record InsertRows(
    */
   private @Nullable Object @Nullable [] insertRow(
       Frame frame, @Nullable Object[] row, Set<ByteBuffer> affectedKeys) {
-    writer.checkRow(frame, row);
+    writer.completeRow(frame, row);
     if (conflictAction == null) {
       writer.insertRow(frame, row);
       return row;
@@ -100,7 +101,10 @@ public record InsertRows(
       return null;
     }
     @Nullable Object[] newRow = frame.evaluateAll(action.newValues);
-    writer.updateRow(frame, key, oldRow, newRow);
+    // As in PostgreSQL, this computes the generated columns whichever columns it assigns.
+    var assignedColumns = new BitSet(newRow.length);
+    assignedColumns.set(0, newRow.length);
+    writer.updateRow(frame, key, oldRow, newRow, assignedColumns, null);
     recordAffectedRow(frame, newRow, affectedKeys);
     return newRow;
   }

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -32,6 +33,7 @@ public record ModifyRows(
     int firstRowSlot,
     int keySlot,
     List<Expression> newValues,
+    BitSet assignedColumns,
     boolean canRepeatRows)
     implements PlanNode {
   /** Beyond this, a buffered row keeps only its key, and is read again. */
@@ -163,7 +165,7 @@ public record ModifyRows(
       writer.deleteRow(frame, key, oldRow);
     } else {
       @Nullable Object[] newRow = frame.evaluateAll(newValues);
-      writer.updateRow(frame, key, oldRow, newRow);
+      writer.updateRow(frame, key, oldRow, newRow, assignedColumns, null);
       System.arraycopy(newRow, 0, frame.getSlots(), firstRowSlot, columnCount);
     }
   }

@@ -21,6 +21,7 @@ import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.snapshot.Prefetcher;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -195,7 +196,7 @@ public final class ReplicaWriter implements AutoCloseable {
     for (int i = 0; i < defaultedColumnIndexes.length; i++) {
       row[defaultedColumnIndexes[i]] = defaults.get(i).evaluate(frame);
     }
-    writer.checkRow(frame, row);
+    writer.completeRow(frame, row);
     writer.insertRow(frame, row, newRow.finalValue);
   }
 
@@ -208,8 +209,8 @@ public final class ReplicaWriter implements AutoCloseable {
     StoredRow old = findRow(key);
     if (old != null) {
       @Nullable Object[] row = old.values.clone();
-      copyChangedValues(newRow, row);
-      writer.updateRow(frame, old.key, old.values, row, newRow.finalValue);
+      BitSet assignedColumns = copyChangedValues(newRow, row);
+      writer.updateRow(frame, old.key, old.values, row, assignedColumns, newRow.finalValue);
     }
     return old != null;
   }
@@ -223,12 +224,16 @@ public final class ReplicaWriter implements AutoCloseable {
     return old != null;
   }
 
-  private static void copyChangedValues(ParsedRow source, @Nullable Object[] row) {
+  /** Returns the indexes of the copied columns. */
+  private static BitSet copyChangedValues(ParsedRow source, @Nullable Object[] row) {
+    var copiedColumns = new BitSet(row.length);
     for (int i = 0; i < row.length; i++) {
       if (!UNCHANGED.equals(source.values[i])) {
         row[i] = source.values[i];
+        copiedColumns.set(i);
       }
     }
+    return copiedColumns;
   }
 
   private void parseField(@Nullable Object[] fields, int fieldIndex, @Nullable Object[] row) {

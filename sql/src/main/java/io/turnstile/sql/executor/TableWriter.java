@@ -11,6 +11,7 @@ import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.replication.CountedTable;
 import io.turnstile.sql.replication.RowChangeEncoder;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,12 @@ public final class TableWriter {
   /** A {@code CHECK} constraint over the constraint slots. */
   public record BoundCheck(String name, Expression condition) {}
 
-  /** A generated column, whose {@code expression} reads the constraint slots. */
-  public record GeneratedColumn(int columnIndex, Expression expression) {}
+  /**
+   * A generated column, whose {@code expression} reads the constraint slots.
+   *
+   * @param baseColumns the indexes of the columns that {@code expression} reads
+   */
+  public record GeneratedColumn(int columnIndex, Expression expression, BitSet baseColumns) {}
 
   private final TableDefinition table;
   private final RowCodec codec;
@@ -85,12 +90,28 @@ public final class TableWriter {
     return foreignKeys;
   }
 
-  /** Stores the generated columns in {@code row}, and checks {@code NOT NULL} and {@code CHECK}. */
-  public void checkRow(Frame frame, @Nullable Object[] row) {
+  /** Stores all generated columns in {@code row}, and checks it. */
+  public void completeRow(Frame frame, @Nullable Object[] row) {
+    completeRow(frame, row, 0);
+  }
+
+  /** Stores the generated columns from {@code firstNewColumnIndex} on, and checks {@code row}. */
+  public void completeRow(Frame frame, @Nullable Object[] row, int firstNewColumnIndex) {
     for (int i = 0; i < generatedColumns.size(); i++) {
       GeneratedColumn column = generatedColumns.get(i);
-      row[column.columnIndex] = evaluateOnRow(frame, column.expression, row);
+      if (column.columnIndex >= firstNewColumnIndex) {
+        row[column.columnIndex] = evaluateOnRow(frame, column.expression, row);
+      }
     }
+    checkRow(frame, row);
+  }
+
+  /**
+   * Checks {@code NOT NULL} and {@code CHECK}, and leaves {@code row} unchanged. A stored generated
+   * value is authoritative: its expression can give another after a change of its type or of the
+   * time zone rules.
+   */
+  public void checkRow(Frame frame, @Nullable Object[] row) {
     for (int columnIndex : notNullColumnIndexes) {
       if (row[columnIndex] == null) {
         throw ConstraintErrors.createNotNullViolation(frame, table, columnIndex, row);
@@ -103,7 +124,7 @@ public final class TableWriter {
     }
   }
 
-  /** Returns the stored value of {@code row}, or null if {@link #checkRow} can still change it. */
+  /** Returns the stored value of {@code row}, or null if it has a generated column. */
   byte @Nullable [] encodeFinalValue(@Nullable Object[] row) {
     return generatedColumns.isEmpty() ? codec.encodeValue(row) : null;
   }
@@ -124,17 +145,26 @@ public final class TableWriter {
     foreignKeys.checkReferences(frame, key, row);
   }
 
-  void updateRow(Frame frame, byte[] oldKey, @Nullable Object[] oldRow, @Nullable Object[] newRow) {
-    updateRow(frame, oldKey, oldRow, newRow, null);
-  }
-
-  /** {@code finalValue} is null, or from {@link #encodeFinalValue}. */
+  /**
+   * Replaces a row. A generated column keeps its value unless it reads one of {@code
+   * assignedColumns}.
+   *
+   * @param finalValue null, or from {@link #encodeFinalValue}
+   */
   void updateRow(
       Frame frame,
       byte[] oldKey,
       @Nullable Object[] oldRow,
       @Nullable Object[] newRow,
+      BitSet assignedColumns,
       byte @Nullable [] finalValue) {
+    for (int i = 0; i < generatedColumns.size(); i++) {
+      GeneratedColumn column = generatedColumns.get(i);
+      newRow[column.columnIndex] =
+          column.baseColumns.intersects(assignedColumns)
+              ? evaluateOnRow(frame, column.expression, newRow)
+              : oldRow[column.columnIndex];
+    }
     checkRow(frame, newRow);
     byte[] newKey = codec.getPrimaryIndex().encodeKey(newRow);
     if (!Arrays.equals(oldKey, newKey)) {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChangedExpressions {
   /** Avoids parsing most expressions each time that their table is decoded. */
-  private static final Pattern CANDIDATE = Pattern.compile("(?i)~|regexp_replace|in\\b");
+  private static final Pattern CANDIDATE = Pattern.compile("(?i)~|regexp_replace|nullif|in\\b");
 
   private static final Pattern JDK_CANDIDATE =
       Pattern.compile("(?i)zone|date_trunc|exp|ln|log|pow|\\^");
@@ -75,8 +75,9 @@ public final class ChangedExpressions {
             node ->
                 node instanceof InList list
                     ? canListDiffer(list)
-                    : listNodes(findPattern(node))
-                        .anyMatch(part -> canPatternDiffer(part, hasAsciiClasses)));
+                    : canNullIfDiffer(node)
+                        || listNodes(findPattern(node))
+                            .anyMatch(part -> canPatternDiffer(part, hasAsciiClasses)));
   }
 
   /** Returns whether the value of {@code expression} can depend on the rules of a region. */
@@ -223,6 +224,26 @@ public final class ChangedExpressions {
       case TypeCast _, Collate _, ArrayConstructor _, NullLiteral _ -> false;
       default -> true;
     };
+  }
+
+  /** {@code nullif} of a {@code time} and an {@code interval} was a {@code time}. */
+  private boolean canNullIfDiffer(ExpressionSyntax node) {
+    if (!(node instanceof FunctionCall call)
+        || !call.name().equals("nullif")
+        || call.arguments().size() != 2) {
+      return false;
+    }
+    ExpressionSyntax second = call.arguments().getLast();
+    return !isLiteral(second)
+        && findDeclaredType(second) != SqlType.TIME
+        && listNodes(call.arguments().getFirst()).anyMatch(this::canProduceTime);
+  }
+
+  private boolean canProduceTime(ExpressionSyntax node) {
+    return node instanceof FunctionCall call
+        ? call.name().endsWith("time")
+        : Stream.ofNullable(findDeclaredType(node))
+            .anyMatch(type -> type.getScalarType() == SqlType.TIME);
   }
 
   /**

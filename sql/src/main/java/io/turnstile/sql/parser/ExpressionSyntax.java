@@ -124,7 +124,7 @@ public sealed interface ExpressionSyntax {
       return new QualifiedName(schemaName, name);
     }
 
-    TypeName withCollation(Collation newCollation) {
+    public TypeName withCollation(Collation newCollation) {
       return new TypeName(schemaName, name, builtInType, isArray, modifier, isSerial, newCollation);
     }
   }

@@ -34,6 +34,7 @@ import io.turnstile.sql.planner.QueryPlanner.Planned;
 import io.turnstile.sql.systemcatalog.SystemRelations;
 import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -316,6 +317,13 @@ final class ModificationPlanner {
     return values;
   }
 
+  private static BitSet findAssignedColumns(List<Assignment> assignments, TableSource target) {
+    var columns = new BitSet();
+    assignments.forEach(
+        assignment -> columns.set(target.getTable().getColumnIndex(assignment.columnName())));
+    return columns;
+  }
+
   Planned planUpdate(Update update, Scope scope) {
     return planRowChange(
         update.table(),
@@ -362,6 +370,7 @@ final class ModificationPlanner {
             target.getFirstSlot(),
             keySlot,
             newValues,
+            findAssignedColumns(assignments, target),
             !fromItems.isEmpty()),
         outputs);
   }

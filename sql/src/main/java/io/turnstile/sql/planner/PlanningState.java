@@ -564,7 +564,9 @@ final class PlanningState {
   List<ResultColumn> describeColumns(QueryPlan query) {
     List<ResultColumn> columns = new ArrayList<>(query.getColumns());
     for (int i = 0; i < columns.size(); i++) {
-      if (query.outputs().get(i) instanceof Leaves.Column reference) {
+      Expression output = query.outputs().get(i);
+      columns.set(i, columns.get(i).withCollation(collations.findCollation(List.of(output))));
+      if (output instanceof Leaves.Column reference) {
         for (TableSource source : tableSources) {
           int columnIndex = reference.slot() - source.getFirstSlot();
           if (columnIndex >= 0 && columnIndex < source.getTable().columns().size()) {

@@ -128,6 +128,13 @@ public final class TablePlanner {
     requireImmutable(expression, "generation expression");
   }
 
+  private TableWriter.GeneratedColumn bindGeneratedColumn(TableSource source, int columnIndex) {
+    Expression expression = bindGeneration(source, columnIndex);
+    int endSlot = source.getFirstSlot() + source.getTable().columns().size();
+    return new TableWriter.GeneratedColumn(
+        columnIndex, expression, expression.getSlots().get(source.getFirstSlot(), endSlot));
+  }
+
   private Expression bindGeneration(TableSource source, int columnIndex) {
     ColumnDefinition column = source.getTable().columns().get(columnIndex);
     return new Coercions(state)
@@ -175,7 +182,7 @@ public final class TablePlanner {
         table,
         source.getFirstSlot(),
         table.getGeneratedColumnIndexes().stream()
-            .map(i -> new TableWriter.GeneratedColumn(i, bindGeneration(source, i)))
+            .map(i -> bindGeneratedColumn(source, i))
             .toList(),
         checks,
         indexes,

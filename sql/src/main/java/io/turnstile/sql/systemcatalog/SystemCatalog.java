@@ -83,7 +83,8 @@ public final class SystemCatalog {
         column.type(),
         column.typeModifier(),
         table.getOid(),
-        RelationEntry.getAttributeNumber(table, columnIndex));
+        RelationEntry.getAttributeNumber(table, columnIndex),
+        column.collation());
   }
 
   /** Reads the whole catalog. */
