@@ -32,6 +32,16 @@ A transaction that has changed the schema bypasses the remembered checks, since 
 
 PostgreSQL omits a schema without `USAGE` from the path. A plan that the user may not run is therefore made again, and one that has skipped an object is not cached.
 
+## A node that does not hear of a revocation
+
+The node's newest state can be arbitrarily old on a node that is cut off or paused. A statement of a transaction that is older than 0.9 s
+therefore needs a read index that the node requested in the last 0.9 s. A younger transaction's own snapshot is recent enough, so the sale pays
+nothing, and a node requests about one a second for all others.
+
+Validating the count at every writer's commit was built first. It needs no clock, but it does nothing for reads, and it gave `40001` to every
+open writing transaction of a role at each unrelated revocation, which `RevocationTest.unrelatedChangesLeaveAnOpenTransactionAlone` forbids.
+The promise is itself one of time. It fails only if the monotonic clock stops, as it can in a suspended virtual machine.
+
 ## The users file
 
 Importing the file once would end the documented way to change a user, and nodes with different files would race. Adding catalog privileges to a line's would let

@@ -137,3 +137,22 @@ SET ROLE uncommitted
 SELECT current_user
 ROLLBACK
 SET ROLE uncommitted
+-- A referential action evaluates checks as the table's owner
+RESET ROLE
+CREATE ROLE check_owner; CREATE ROLE check_caller
+CREATE TABLE check_parent (id int PRIMARY KEY); INSERT INTO check_parent VALUES (1), (2); GRANT ALL ON check_parent TO PUBLIC
+CREATE SEQUENCE check_calls; GRANT USAGE ON SEQUENCE check_calls TO check_owner
+CREATE TABLE check_child (id int REFERENCES check_parent ON DELETE SET NULL CHECK (id IS NOT NULL OR (current_user = 'check_owner' AND nextval('check_calls') > 0)))
+INSERT INTO check_child VALUES (1), (2); ALTER TABLE check_child OWNER TO check_owner
+DELETE FROM check_parent WHERE id = 1
+SET ROLE check_caller
+DELETE FROM check_parent WHERE id = 2 RETURNING current_user
+RESET ROLE
+-- DROP OWNED leaves the grants that its user could not revoke
+CREATE ROLE check_group ROLE check_caller; GRANT SELECT ON check_child TO check_group
+SET ROLE check_caller
+DROP OWNED BY check_group
+SELECT count(*) FROM check_child
+RESET ROLE
+DROP OWNED BY check_group
+SELECT has_table_privilege('check_caller', 'check_child', 'SELECT')

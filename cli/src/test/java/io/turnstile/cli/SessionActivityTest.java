@@ -320,6 +320,8 @@ final class SessionActivityTest {
     Connection connection = connect(1, ADMIN);
     long processId = getProcessId(connection);
     Queries.execute(connection, "BEGIN; DROP TABLE IF EXISTS audited; ROLLBACK");
+    String longStatement = "DROP TABLE IF EXISTS " + "absent, ".repeat(200) + "last_absent";
+    Queries.execute(connection, "BEGIN; " + longStatement + "; ROLLBACK");
     Queries.execute(connection, "CREATE TABLE audited (pin varchar(9) DEFAULT 'hidden') -- hidden");
 
     Path logFile = clients.getCluster().getNode(1).getLogFile();
@@ -337,6 +339,7 @@ final class SessionActivityTest {
             "client=127.0.0.1:",
             "statement=\"DROP TABLE IF EXISTS audited\"",
             "ended without a confirmed commit",
+            longStatement,
             "statement=\"CREATE TABLE audited (pin varchar(9) DEFAULT $1)\"",
             "committed")
         .doesNotContain("hidden");

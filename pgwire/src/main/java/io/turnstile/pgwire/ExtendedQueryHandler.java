@@ -6,6 +6,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.StatementDescription;
 import io.turnstile.sql.StatementResult;
+import io.turnstile.sql.StatementScope;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.session.Portal;
 import io.turnstile.sql.session.PreparedCommand;
@@ -43,6 +44,7 @@ final class ExtendedQueryHandler {
     final @Nullable Object[] parameters;
     final FormatCodes resultFormats;
     final long savepointNumber;
+    final StatementScope scope;
     @Nullable Portal portal;
     boolean isStarting;
     boolean isComplete;
@@ -52,8 +54,10 @@ final class ExtendedQueryHandler {
         @Nullable Object[] parameters,
         FormatCodes resultFormats,
         long heapBytes,
-        long savepointNumber) {
+        long savepointNumber,
+        StatementScope scope) {
       super(heapBytes);
+      this.scope = scope;
       this.savepointNumber = savepointNumber;
       this.statement = statement;
       command = statement.command;
@@ -150,7 +154,12 @@ final class ExtendedQueryHandler {
     }
     var bound =
         new BoundStatement(
-            statement, parameters, resultFormats, heapBytes, session.getLastSavepointNumber());
+            statement,
+            parameters,
+            resultFormats,
+            heapBytes,
+            session.getLastSavepointNumber(),
+            session.getScope());
     portals.add(portalName, bound, SqlState.DUPLICATE_CURSOR);
     statements.retain(statement);
     executor.addUndoAction(portalCleanup);
@@ -200,7 +209,7 @@ final class ExtendedQueryHandler {
   private Portal startPortal(BoundStatement bound, Supplier<Portal> start) {
     bound.isStarting = true;
     try {
-      bound.portal = session.startBoundPortal(bound.savepointNumber, start);
+      bound.portal = session.startBoundPortal(bound.savepointNumber, bound.scope, start);
       return bound.portal;
     } finally {
       bound.isStarting = false;

@@ -6,6 +6,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.access.FileRole;
 import io.turnstile.sql.access.RoleDefinition;
+import io.turnstile.sql.access.Roles;
 import io.turnstile.sql.access.ScramVerifier;
 import io.turnstile.sql.session.Session;
 import io.turnstile.sql.session.SessionFactory;
@@ -122,10 +123,11 @@ final class ServerContext {
 
   /**
    * Without security, any other name than that of a role with {@code LOGIN} is an administrator's.
+   * Only the initial superuser needs no majority, because its name cannot be a new role's.
    */
   Account getTrustedAccount(String name) {
     return sessions
-        .findStoredRole(name, /* isStrict= */ false)
+        .findStoredRole(name, /* isStrict= */ !name.equals(Roles.INITIAL_SUPERUSER))
         .filter(role -> role.hasAttribute(RoleDefinition.Attribute.LOGIN))
         .map(Account::ofRole)
         .orElseGet(() -> Account.ofFileUser(name, FileRole.ADMIN, Optional.empty()));

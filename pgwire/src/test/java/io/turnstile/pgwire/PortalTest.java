@@ -19,6 +19,22 @@ final class PortalTest extends ServerTestBase {
     client.query("BEGIN");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", " FOR UPDATE"})
+  void portalAndCursorKeepTheirSearchPath(String clause) throws IOException {
+    client.query(
+        """
+        CREATE SCHEMA other; CREATE TABLE other.items (id int PRIMARY KEY, total int);
+        INSERT INTO other.items VALUES (7, 0)""");
+    String query =
+        "SELECT id FROM items WHERE 'items'::regclass = 'public.items'::regclass" + clause;
+    client.query("DECLARE c CURSOR FOR " + query);
+    bindPortal(query);
+    client.query("SET LOCAL search_path = other");
+    assertThat(executePortal(0)).isEqualTo("D:1 C:SELECT 1 Z:T");
+    assertThat(client.query("FETCH c")).contains("D:1 ");
+  }
+
   @Test
   void boundQuerySeesNoLaterWrite() throws IOException {
     bindPortal("SELECT id FROM items ORDER BY id");

@@ -1,5 +1,6 @@
 package io.turnstile.sql;
 
+import io.turnstile.sql.access.Identity;
 import io.turnstile.sql.activity.ClusterSessions;
 import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.expression.MemoryPool;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackgroundContext implements ExecutionContext {
   private final String userName;
+  private final Identity identity;
   private final OutputStyle outputStyle;
   private final long transactionTimestamp;
   private final long statementTimestamp;
@@ -25,6 +27,7 @@ public final class BackgroundContext implements ExecutionContext {
 
   public BackgroundContext(ExecutionContext session) {
     userName = session.getUserName();
+    identity = session.getIdentity();
     outputStyle = session.getOutputStyle();
     transactionTimestamp = session.getTransactionTimestamp();
     statementTimestamp = session.getStatementTimestamp();
@@ -39,12 +42,13 @@ public final class BackgroundContext implements ExecutionContext {
 
   /** For work that outlasts the session of {@code userName}. */
   public BackgroundContext(MemoryPool pool, String userName) {
-    this(pool, userName, 0);
+    this(pool, Identity.ofSystem(userName), 0);
   }
 
   /** For writes whose defaults read the time {@code timestamp}. */
-  public BackgroundContext(MemoryPool pool, String userName, long timestamp) {
-    this.userName = userName;
+  public BackgroundContext(MemoryPool pool, Identity identity, long timestamp) {
+    this.identity = identity;
+    userName = identity.sessionUser();
     outputStyle = OutputStyle.CANONICAL;
     transactionTimestamp = timestamp;
     statementTimestamp = timestamp;
@@ -55,6 +59,16 @@ public final class BackgroundContext implements ExecutionContext {
   @Override
   public String getUserName() {
     return userName;
+  }
+
+  @Override
+  public Identity getIdentity() {
+    return identity;
+  }
+
+  @Override
+  public void runAsOwner(String ownerName, Runnable action) {
+    throw createSessionAccessError();
   }
 
   @Override

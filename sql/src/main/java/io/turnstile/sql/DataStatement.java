@@ -1,6 +1,7 @@
 package io.turnstile.sql;
 
 import io.turnstile.sql.access.Authorizer;
+import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -155,13 +157,14 @@ final class DataStatement implements SqlStatement {
     if (properties.effects().contains(Parser.Effect.LOCK_WITHOUT_WAIT)) {
       transaction.disableRetryLockWaits();
     }
+    StatementScope scope = context.getStatementScope();
     boolean isSuspendable = isQuery() && firstRowCount != StatementResult.ALL_ROWS;
     if (!isSuspendable || properties.effects().isEmpty()) {
       return runFirstStep(
           transaction,
           context,
           StatementResult.ALL_ROWS,
-          () -> createRun(transaction, parameters, context, isSuspendable));
+          () -> createRun(transaction, parameters, context, scope, isSuspendable));
     }
     // The session's time zone can change before the first fetch.
     DataStatement statement = withLiteralZone(context.getTimeZone());
@@ -176,7 +179,9 @@ final class DataStatement implements SqlStatement {
                   transaction,
                   context,
                   rowCount,
-                  () -> statement.createSuspendableRun(transaction, view, parameters, context)),
+                  () ->
+                      statement.createSuspendableRun(
+                          transaction, view, parameters, context, scope)),
           firstRowCount);
     } catch (RuntimeException e) {
       view.close();
@@ -228,16 +233,23 @@ final class DataStatement implements SqlStatement {
       Transaction transaction,
       @Nullable Object[] parameters,
       ExecutionContext context,
+      StatementScope scope,
       boolean isSuspendable) {
-    StatementPlan plan =
-        getPlan(transaction, parameters, context, services.createAuthorizer(transaction, context));
+    Authorizer authorizer = services.createAuthorizer(transaction, context, scope.identity());
+    StatementPlan plan = getPlan(transaction, parameters, context, scope.searchPath(), authorizer);
     return createRun(
         plan,
         transaction,
         parameters,
         context,
         DeferredActions.create(plan.canRemoveReferencedKeys()),
-        isSuspendable || plan.readsWrittenTable());
+        isSuspendable || plan.readsWrittenTable(),
+        frame -> {
+          // Otherwise the statement's own set_config applies to its later calls.
+          if (!changesSession()) {
+            frame.setSearchPath(scope.searchPath());
+          }
+        });
   }
 
   /** {@code needsView}: writes to the plan's tables can precede its last read. */
@@ -247,7 +259,8 @@ final class DataStatement implements SqlStatement {
       @Nullable Object[] parameters,
       ExecutionContext context,
       DeferredActions deferredActions,
-      boolean needsView) {
+      boolean needsView,
+      Consumer<Frame> frameSetup) {
     CommandView view = needsView ? transaction.openView() : null;
     try {
       Frame frame =
@@ -258,6 +271,7 @@ final class DataStatement implements SqlStatement {
               parameters,
               context,
               deferredActions);
+      frameSetup.accept(frame);
       return new PlanResult(plan, frame, properties, view);
     } catch (RuntimeException e) {
       if (view != null) {
@@ -271,19 +285,26 @@ final class DataStatement implements SqlStatement {
       Transaction transaction,
       CommandView view,
       @Nullable Object[] parameters,
-      ExecutionContext context) {
-    StatementPlan plan =
-        getPlan(view, parameters, context, services.createAuthorizer(transaction, context));
+      ExecutionContext context,
+      StatementScope scope) {
+    Authorizer authorizer = services.createAuthorizer(transaction, context, scope.identity());
+    StatementPlan plan = getPlan(view, parameters, context, scope.searchPath(), authorizer);
     Frame frame =
         createFrame(plan, transaction, view, parameters, context, DeferredActions.create(false));
     frame.markSuspendable();
+    frame.setSearchPath(scope.searchPath());
     return new PlanResult(plan, frame, properties, null);
   }
 
   /** Runs a statement of a referential action, and returns whether it is a query with a row. */
   boolean executeNested(Frame parent, @Nullable Object[] parameters) {
     StatementPlan plan =
-        getPlan(parent.getTransaction(), parameters, parent.getContext(), Authorizer.UNRESTRICTED);
+        getPlan(
+            parent.getTransaction(),
+            parameters,
+            parent.getContext(),
+            parent.getSearchPath(),
+            Authorizer.UNRESTRICTED);
     try (PlanResult run =
         createRun(
             plan,
@@ -291,7 +312,8 @@ final class DataStatement implements SqlStatement {
             parameters,
             parent.getContext(),
             parent.getDeferredActions(),
-            plan.readsWrittenTable())) {
+            plan.readsWrittenTable(),
+            Frame::markReferentialAction)) {
       return run.runNested();
     }
   }
@@ -300,12 +322,13 @@ final class DataStatement implements SqlStatement {
       TransactionView view,
       @Nullable Object[] parameters,
       ExecutionContext context,
+      SearchPath searchPath,
       Authorizer authorizer) {
     return entry.getPlan(
         text,
         new StatementValues(literals, getLiteralZone(context), parameters),
         view,
-        context.getSearchPath(),
+        searchPath,
         authorizer,
         /* isExecuted= */ true,
         services);

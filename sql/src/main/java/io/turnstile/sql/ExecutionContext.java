@@ -18,6 +18,19 @@ public interface ExecutionContext extends FunctionContext {
     return SearchPath.STORED;
   }
 
+  /** Returns the scope of the statement that is being started. */
+  default StatementScope getStatementScope() {
+    return new StatementScope(getIdentity(), getSearchPath());
+  }
+
+  /** Returns the time from the start of the transaction to that of the statement. */
+  default Duration getTransactionAge() {
+    return Duration.ZERO;
+  }
+
+  /** Runs {@code action} with only the privileges of {@code ownerName}. */
+  void runAsOwner(String ownerName, Runnable action);
+
   SessionSequenceValues getSequenceValues();
 
   DeferredConstraints getDeferredConstraints();

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a session of a stored role sees while another node changes its privileges. */
 class RevocationTest {
@@ -157,6 +158,17 @@ class RevocationTest {
       assertThat(session.execute("TABLE sales.customer").sqlState()).isEqualTo("42501");
       assertThat(session.execute("CREATE TABLE sales.other ()").sqlState()).isEqualTo("42501");
       assertThat(session.execute("RESET ROLE").sqlState()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TABLE sales.customer", "INSERT INTO sales.customer VALUES (2)"})
+  void openTransactionLearnsOfARevocationThatItsNodeHasNotApplied(String statement) {
+    try (var session = new TestSession(database, "ada")) {
+      assertThat(session.execute("BEGIN; TABLE sales.customer").sqlState()).isEmpty();
+      database.getTransactionManager().freezeLocalSnapshot();
+      otherNode.query("REVOKE ALL ON sales.customer FROM staff");
+      assertThat(session.execute("SELECT pg_sleep(1); " + statement).sqlState()).isEqualTo("42501");
     }
   }
 

@@ -1,6 +1,7 @@
 package io.turnstile.sql;
 
 import io.turnstile.runtime.MemoryBudget;
+import io.turnstile.sql.access.Identity;
 import io.turnstile.sql.activity.ClusterSessions;
 import io.turnstile.sql.advisory.LeaseMonitor;
 import io.turnstile.sql.advisory.SessionLocks;
@@ -168,6 +169,17 @@ final class TestDatabase implements ExecutionContext, SessionLocks.Host, AutoClo
   @Override
   public long getStatementTimestamp() {
     return getTransactionTimestamp();
+  }
+
+  @Override
+  public Identity getIdentity() {
+    return Identity.ofSystem(getUserName());
+  }
+
+  /** Its only user owns everything. */
+  @Override
+  public void runAsOwner(String ownerName, Runnable action) {
+    action.run();
   }
 
   @Override

@@ -45,6 +45,14 @@ final class TestSession implements SessionConnection, AutoCloseable {
                 roleName, sessions.findStoredRole(roleName, true).orElseThrow().oid()));
   }
 
+  /** Logs in as a user of the users file. */
+  TestSession(TestDatabase database, String userName, FileRole role) {
+    this(
+        database,
+        new LeaseMonitor(database.getTransactionManager(), System::nanoTime),
+        _ -> new Identity.FileLogin(userName, role));
+  }
+
   private TestSession(
       TestDatabase database,
       LeaseMonitor leaseMonitor,

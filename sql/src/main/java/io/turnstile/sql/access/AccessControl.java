@@ -15,9 +15,11 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AccessControl {
   private static final int MAX_DECISION_COUNT = 8192;
+  private static final Duration MAX_REVOCATION_AGE = Duration.ofMillis(900);
   private static final Duration STRICT_READ_TIMEOUT = Duration.ofSeconds(10);
 
   /** The checks that have passed at the highest revocation count that this node has seen. */
@@ -44,6 +47,9 @@ public final class AccessControl {
   private final TransactionManager manager;
   private final AtomicReference<Decisions> decisions = new AtomicReference<>(new Decisions(0, 0));
   private volatile Map<String, FileRole> fileUsers = Map.of();
+
+  /** {@link #decisions} has every revocation that was acknowledged before this time. */
+  private volatile long confirmedNanos = System.nanoTime() - MAX_REVOCATION_AGE.toNanos();
 
   public AccessControl(TransactionManager manager) {
     this.manager = manager;
@@ -139,6 +145,23 @@ public final class AccessControl {
     current.passed.computeIfAbsent(identity, _ -> ConcurrentHashMap.newKeySet()).add(requirements);
     if (current.size.addAndGet(requirements.getElements().size()) > MAX_DECISION_COUNT) {
       clearDecisions();
+    }
+  }
+
+  /**
+   * Makes every revocation older than {@link #MAX_REVOCATION_AGE} apply to the next check of a
+   * transaction with a strict snapshot. That needs a majority of the voters at most once in that
+   * time, and never for a younger transaction. {@code waiter} waits for a future.
+   */
+  public void awaitRevocations(Duration transactionAge, Consumer<CompletableFuture<Void>> waiter) {
+    if (transactionAge.compareTo(MAX_REVOCATION_AGE) < 0) {
+      return;
+    }
+    long startNanos = System.nanoTime();
+    if (startNanos - confirmedNanos >= MAX_REVOCATION_AGE.toNanos()) {
+      waiter.accept(manager.begin(new Freshness.Strict()).thenAccept(Transaction::close));
+      var _ = refreshRevocationCount();
+      confirmedNanos = startNanos;
     }
   }
 

@@ -1,7 +1,9 @@
 package io.turnstile.sql.access;
 
+import io.turnstile.sql.catalog.InspectingReader;
 import io.turnstile.sql.catalog.RecordStore;
 import io.turnstile.sql.catalog.Schema;
+import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.transaction.KeyReader;
 import io.turnstile.transaction.Transaction;
 import java.util.ArrayList;
@@ -46,6 +48,11 @@ public record Acl(long objectId, Securable.Kind kind, String owner, List<Grant> 
     return STORE
         .findRecord(reader, STORE.encodeKey(object.id()))
         .orElseGet(() -> createImplicit(object.kind(), object.id()));
+  }
+
+  /** Returns the owner of {@code table}, without a conflict with later grants. */
+  public static String readOwner(Transaction transaction, TableDefinition table) {
+    return read(new InspectingReader(transaction), Securable.of(table)).owner();
   }
 
   /** Omits those that name no role but the built-in ones. */

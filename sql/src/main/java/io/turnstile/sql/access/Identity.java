@@ -20,6 +20,21 @@ public record Identity(Login login, String sessionUser, String currentUser) {
   /** A stored role. {@code oid} distinguishes it from a later one of that name. */
   public record RoleLogin(String name, long oid) implements Login {}
 
+  /** The owner of a table, while its expression runs for a user who has not chosen to run it. */
+  public record OwnerLogin(String name) implements Login {}
+
+  /** For work of the system itself that evaluates only immutable expressions. */
+  public static Identity ofSystem(String userName) {
+    return ofLogin(new FileLogin(userName, FileRole.ADMIN));
+  }
+
+  /** Returns the identity with only the privileges of {@code ownerName}. */
+  public Identity switchToOwner(String ownerName) {
+    return ownerName.equals(currentUser)
+        ? this
+        : new Identity(new OwnerLogin(ownerName), sessionUser, ownerName);
+  }
+
   public static Identity ofLogin(Login login) {
     return new Identity(login, login.name(), login.name());
   }

@@ -27,6 +27,7 @@ public final class PrivilegeChecker implements Authorizer {
     switch (identity.login()) {
       case Identity.FileLogin login -> users.put(login.name(), login.role());
       case Identity.RoleLogin login -> users.remove(login.name());
+      case Identity.OwnerLogin _ -> {}
     }
     roles = new Roles(reader, users);
   }
@@ -37,7 +38,7 @@ public final class PrivilegeChecker implements Authorizer {
 
   /** Returns the current user, or fails if the login has lost the right to act as that. */
   public Principal getPrincipal() {
-    if (!isIdentityVerified) {
+    if (!isIdentityVerified && !(identity.login() instanceof Identity.OwnerLogin)) {
       verifyIdentity();
       isIdentityVerified = true;
     }

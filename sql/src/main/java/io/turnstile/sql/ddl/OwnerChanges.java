@@ -5,6 +5,7 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.access.AccessControl;
 import io.turnstile.sql.access.Acl;
 import io.turnstile.sql.access.DefaultAcl;
+import io.turnstile.sql.access.Principal;
 import io.turnstile.sql.access.Privilege;
 import io.turnstile.sql.access.PrivilegeChecker;
 import io.turnstile.sql.access.Requirement;
@@ -178,9 +179,7 @@ final class OwnerChanges {
       if (owners.contains(acl.owner())) {
         owned.add(acl);
       } else if (owners.stream().anyMatch(acl::namesRole)) {
-        acl.removeGrants(grant -> owners.contains(grant.grantee()))
-            .removeUnsupportedGrants()
-            .write(transaction);
+        revokeGrants(acl, owners);
       }
     }
     AccessControl.recordRevocation(transaction);
@@ -201,6 +200,26 @@ final class OwnerChanges {
                 owned.stream().flatMap(acl -> findSchema(acl).stream()).map(Schema::name).toList(),
                 false,
                 drop.isCascade()));
+  }
+
+  /** Like {@code REVOKE}, removes only the grants that the user could have made. */
+  private void revokeGrants(Acl acl, List<String> grantees) {
+    Principal user = checker.getPrincipal();
+    Acl remaining =
+        acl.removeGrants(
+                grant ->
+                    grantees.contains(grant.grantee())
+                        && (user.hasPrivilegesOf(acl.owner())
+                            || user.hasPrivilegesOf(grant.grantor())))
+            .removeUnsupportedGrants();
+    remaining.write(transaction);
+    if (remaining.grants().stream().anyMatch(grant -> grantees.contains(grant.grantee()))) {
+      editor
+          .getContext()
+          .sendWarning(
+              SqlState.PRIVILEGE_NOT_REVOKED,
+              "not all privileges could be revoked on an object of role \"" + acl.owner() + "\"");
+    }
   }
 
   private List<String> resolveOwners(List<RoleName> writtenOwners) {

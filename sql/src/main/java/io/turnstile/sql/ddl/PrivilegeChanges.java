@@ -27,6 +27,7 @@ import io.turnstile.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -55,6 +56,7 @@ final class PrivilegeChanges {
   void changePrivileges(AccessStatement.ChangePrivileges statement) {
     List<Target> targets =
         statement.names().stream()
+            .distinct()
             .flatMap(
                 name ->
                     statement.isAllInSchemas()
@@ -134,6 +136,7 @@ final class PrivilegeChanges {
             .map(
                 role ->
                     role.kind() == RoleName.Kind.PUBLIC ? Grant.PUBLIC : roles.referenceRole(role))
+            .distinct()
             .toList();
     if (change.isGrant() && change.hasGrantOption() && grantees.contains(Grant.PUBLIC)) {
       throw new SqlException(
@@ -176,7 +179,7 @@ final class PrivilegeChanges {
 
   private static List<Right> listRights(Target target, PrivilegeChange change) {
     Securable.Kind kind = target.object.kind();
-    List<Right> rights = new ArrayList<>();
+    Set<Right> rights = new LinkedHashSet<>();
     for (AccessStatement.PrivilegeUse use : change.privileges()) {
       List<Integer> columnIndexes =
           use.columnNames().stream().map(name -> getColumnIndex(target, name)).toList();
@@ -195,7 +198,7 @@ final class PrivilegeChanges {
         }
       }
     }
-    return rights;
+    return List.copyOf(rights);
   }
 
   private static int getColumnIndex(Target target, String name) {
@@ -209,6 +212,7 @@ final class PrivilegeChanges {
   }
 
   private void changeTarget(Target target, PrivilegeChange change, List<String> grantees) {
+    editor.getContext().checkCancellation();
     Acl acl = Acl.read(transaction, target.object);
     List<Right> requested = listRights(target, change);
     String grantor = chooseGrantor(acl, requested);
@@ -316,13 +320,14 @@ final class PrivilegeChanges {
     List<String> owners =
         statement.owners().isEmpty()
             ? List.of(roles.getCreatorName())
-            : statement.owners().stream().map(roles::referenceRole).toList();
+            : statement.owners().stream().map(roles::referenceRole).distinct().toList();
     owners.forEach(checker::requireMember);
     List<Long> schemaIds =
         statement.schemaNames().isEmpty()
             ? List.of(DefaultAcl.ALL_SCHEMAS)
             : statement.schemaNames().stream()
                 .map(name -> Schemas.getSchema(transaction, name).id())
+                .distinct()
                 .toList();
     if (statement.type() == TargetType.FUNCTION) {
       return;
@@ -331,6 +336,7 @@ final class PrivilegeChanges {
     List<Right> rights = listRights(new Target(new Securable(kind, 0, ""), List.of()), change);
     for (String owner : owners) {
       for (long schemaId : schemaIds) {
+        editor.getContext().checkCancellation();
         DefaultAcl acl = DefaultAcl.read(transaction, owner, schemaId, kind);
         acl.withGrants(applyChange(acl.grants(), change, grantees, owner, rights))
             .write(transaction);

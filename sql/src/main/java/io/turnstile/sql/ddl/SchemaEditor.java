@@ -89,6 +89,13 @@ public final class SchemaEditor {
     return checker;
   }
 
+  /** Runs {@code action}, whose expressions have only the privileges of the table's owner. */
+  void runAsOwner(TableDefinition table, Runnable action) {
+    // The statement's own checker is created with its user.
+    var _ = getChecker();
+    context.runAsOwner(Acl.readOwner(transaction, table), action);
+  }
+
   ExecutionContext getContext() {
     return context;
   }
@@ -159,7 +166,8 @@ public final class SchemaEditor {
   }
 
   void fenceSequence(SequenceDefinition sequence, SequenceDefinition changed) {
-    new SequenceAccess(transaction, services, context).fenceChange(sequence, changed);
+    new SequenceAccess(transaction, services, context, context.getSearchPath())
+        .fenceChange(sequence, changed);
   }
 
   TimeZoneDatabase readTimeZones() {

@@ -26,7 +26,7 @@ final class TimeZoneRefresh {
       ClusterTimeZones.write(encoded, editor.getTransaction());
     }
     for (TableDefinition table : editor.getCatalog().listTables()) {
-      validateChecks(editor, table, hasChanged);
+      editor.runAsOwner(table, () -> validateChecks(editor, table, hasChanged));
       rebuildIndexes(editor, table, hasChanged);
     }
     editor.sendNotice(

@@ -2,6 +2,7 @@ package io.turnstile.sql.executor;
 
 import io.turnstile.log.RowChanges;
 import io.turnstile.log.RowChanges.CountKind;
+import io.turnstile.sql.access.Acl;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.encoding.IndexCodec;
@@ -118,10 +119,24 @@ public final class TableWriter {
       }
     }
     for (int i = 0; i < checks.size(); i++) {
-      if (evaluateOnRow(frame, checks.get(i).condition, row) instanceof Boolean result && !result) {
+      if (Boolean.FALSE.equals(evaluateCheck(frame, checks.get(i), row))) {
         throw ConstraintErrors.createCheckViolation(frame, table, checks.get(i).name, row);
       }
     }
+  }
+
+  /** The user whose statement causes a referential action need not trust this table's owner. */
+  private @Nullable Object evaluateCheck(Frame frame, BoundCheck check, @Nullable Object[] row) {
+    if (!frame.isReferentialAction()) {
+      return evaluateOnRow(frame, check.condition, row);
+    }
+    @Nullable Object[] result = new Object[1];
+    frame
+        .getContext()
+        .runAsOwner(
+            Acl.readOwner(frame.getTransaction(), table),
+            () -> result[0] = evaluateOnRow(frame, check.condition, row));
+    return result[0];
   }
 
   /** Returns the stored value of {@code row}, or null if it has a generated column. */

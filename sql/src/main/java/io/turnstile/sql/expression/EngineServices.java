@@ -3,6 +3,7 @@ package io.turnstile.sql.expression;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.access.AccessControl;
 import io.turnstile.sql.access.Authorizer;
+import io.turnstile.sql.access.Identity;
 import io.turnstile.sql.catalog.ClusterTimeZones;
 import io.turnstile.sql.catalog.CounterAllocator;
 import io.turnstile.sql.replication.ReplicationSlots;
@@ -36,6 +37,14 @@ public record EngineServices(
   }
 
   public Authorizer createAuthorizer(Transaction transaction, ExecutionContext context) {
-    return access.createAuthorizer(transaction, context.getIdentity(), context.hasChangedSchema());
+    return createAuthorizer(transaction, context, context.getIdentity());
+  }
+
+  public Authorizer createAuthorizer(
+      Transaction transaction, ExecutionContext context, Identity identity) {
+    if (identity.findFileRole() == null && transaction.isSnapshotStrict()) {
+      access.awaitRevocations(context.getTransactionAge(), context::await);
+    }
+    return access.createAuthorizer(transaction, identity, context.hasChangedSchema());
   }
 }

@@ -1,5 +1,6 @@
 package io.turnstile.sql.expression;
 
+import io.turnstile.sql.access.Identity;
 import io.turnstile.sql.activity.ClusterSessions;
 import io.turnstile.sql.function.AdvisoryLocks;
 import io.turnstile.sql.function.FunctionContext;
@@ -28,6 +29,11 @@ record FixedStyleContext(FunctionContext session, OutputStyle style) implements 
   @Override
   public String getUserName() {
     return session.getUserName();
+  }
+
+  @Override
+  public Identity getIdentity() {
+    return session.getIdentity();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.turnstile.sql.expression;
 import io.turnstile.sql.BackgroundContext;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.access.Authorizer;
+import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.executor.SkipLockedQueue;
 import io.turnstile.sql.executor.UniqueKeySearch;
 import io.turnstile.sql.function.FunctionContext;
@@ -78,6 +79,8 @@ public final class Frame implements AutoCloseable, Workspace.Owner {
   private int processedRowCount;
   private int stepNumber;
   private boolean isSuspendable;
+  private boolean isReferentialAction;
+  private @Nullable SearchPath searchPath;
   private Optional<SkipLockedQueue.Ticket> ticket = Optional.empty();
 
   /**
@@ -207,6 +210,24 @@ public final class Frame implements AutoCloseable, Workspace.Owner {
     return isSuspendable;
   }
 
+  public void markReferentialAction() {
+    isReferentialAction = true;
+  }
+
+  public boolean isReferentialAction() {
+    return isReferentialAction;
+  }
+
+  /** Makes names that are resolved during the execution ignore later changes of the setting. */
+  public void setSearchPath(SearchPath path) {
+    searchPath = path;
+  }
+
+  /** Returns the path of a sequence's name or a {@code regclass} literal. */
+  public SearchPath getSearchPath() {
+    return searchPath != null ? searchPath : context.getSearchPath();
+  }
+
   /** Starts the work of one Execute or {@code FETCH}. */
   public void startStep() {
     stepNumber++;
@@ -252,7 +273,7 @@ public final class Frame implements AutoCloseable, Workspace.Owner {
 
   public SequenceAccess getSequences() {
     if (sequences == null) {
-      sequences = new SequenceAccess(transaction, services, context);
+      sequences = new SequenceAccess(transaction, services, context, getSearchPath());
     }
     return sequences;
   }

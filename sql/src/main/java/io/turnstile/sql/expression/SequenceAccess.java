@@ -12,6 +12,7 @@ import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.CounterAllocator;
 import io.turnstile.sql.catalog.NameResolver;
 import io.turnstile.sql.catalog.ObjectName;
+import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.catalog.SequenceDefinition;
 import io.turnstile.sql.catalog.SequenceFence;
 import io.turnstile.sql.catalog.TableDefinition;
@@ -54,6 +55,7 @@ public final class SequenceAccess {
   private final Catalog catalog;
   private final CounterAllocator counters;
   private final ExecutionContext context;
+  private final SearchPath searchPath;
   private final Map<Use, SequenceDefinition> sequencesByUse = new HashMap<>();
 
   /** The last result of {@code nextval} for each counter, after {@link #followOtherNodes}. */
@@ -65,7 +67,11 @@ public final class SequenceAccess {
   private boolean shouldFollowOtherNodes;
 
   public SequenceAccess(
-      Transaction transaction, EngineServices services, ExecutionContext context) {
+      Transaction transaction,
+      EngineServices services,
+      ExecutionContext context,
+      SearchPath searchPath) {
+    this.searchPath = searchPath;
     authorizer = services.createAuthorizer(transaction, context);
     this.transaction = transaction;
     this.catalog = new Catalog(transaction);
@@ -276,7 +282,7 @@ public final class SequenceAccess {
   }
 
   private NameResolver createResolver() {
-    return authorizer.createResolver(catalog, context.getSearchPath());
+    return authorizer.createResolver(catalog, searchPath);
   }
 
   private static Long requireDefined(@Nullable Long value, String description) {

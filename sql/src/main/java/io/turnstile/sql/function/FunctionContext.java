@@ -1,6 +1,5 @@
 package io.turnstile.sql.function;
 
-import io.turnstile.sql.access.FileRole;
 import io.turnstile.sql.access.Identity;
 import io.turnstile.sql.activity.ClusterSessions;
 import io.turnstile.sql.expression.MemoryPool;
@@ -27,10 +26,8 @@ public interface FunctionContext {
   /** Returns the user that has logged in. */
   String getUserName();
 
-  /** Work without a session has all privileges. */
-  default Identity getIdentity() {
-    return Identity.ofLogin(new Identity.FileLogin(getUserName(), FileRole.ADMIN));
-  }
+  /** Returns whose privileges apply now. */
+  Identity getIdentity();
 
   /** Returns a session setting as {@code SHOW} does, or null if it does not exist. */
   @Nullable String getSetting(String name);

@@ -7,7 +7,8 @@ import java.util.List;
  * parameter for each literal. It therefore holds neither a row's values nor a password.
  *
  * @param queryId a hash of the whole text, which ignores white space and the case of keywords
- * @param text at most {@link #MAX_TEXT_LENGTH} characters
+ * @param text at most {@link #MAX_TEXT_LENGTH} characters, except of a schema change, which the
+ *     audit log needs whole
  */
 public record StatementShape(long queryId, String text) {
   public static final int MAX_TEXT_LENGTH = 1024;
@@ -40,7 +41,7 @@ public record StatementShape(long queryId, String text) {
           };
 
       hash = addToHash(hash, isHidden ? "$" : token.text());
-      if (result.length() <= MAX_TEXT_LENGTH) {
+      if (isSchemaChange || result.length() <= MAX_TEXT_LENGTH) {
         result.append(token.start() > previousEnd && !result.isEmpty() ? " " : "");
         if (isHidden) {
           result.append('$').append(++parameterNumber);
@@ -51,7 +52,15 @@ public record StatementShape(long queryId, String text) {
       }
       previousEnd = token.end();
     }
-    return new StatementShape(hash, truncateText(result.toString()));
+    var shape = new StatementShape(hash, result.toString());
+    return isSchemaChange ? shape : shape.truncate();
+  }
+
+  /** Returns the shape with as much text as a node retains. */
+  public StatementShape truncate() {
+    return text.length() <= MAX_TEXT_LENGTH
+        ? this
+        : new StatementShape(queryId, truncateText(text));
   }
 
   /** Returns as much of a statement's {@code text} as a node shows and retains. */

@@ -11,6 +11,7 @@ import io.turnstile.sql.StatementDescription;
 import io.turnstile.sql.StatementResult;
 import io.turnstile.sql.StatementRetryLoop;
 import io.turnstile.sql.access.FileRole;
+import io.turnstile.sql.access.Identity;
 import io.turnstile.sql.access.Privilege;
 import io.turnstile.sql.access.Requirement;
 import io.turnstile.sql.access.Securable;
@@ -271,10 +272,13 @@ final class CommandExecutor {
         steps.getTransaction(statement, !isLastStatement), parameters, context, rowLimit);
   }
 
-  /** The statement itself checks the privileges of a stored role. */
+  /**
+   * The role in the users file is an upper bound under any {@code SET ROLE}. The statement itself
+   * checks the privileges of a stored role.
+   */
   private void prepareWrite(FileRole requiredRole) {
-    FileRole role = context.getIdentity().findFileRole();
-    if (role != null && !role.includes(requiredRole)) {
+    if (context.getIdentity().login() instanceof Identity.FileLogin(String _, FileRole role)
+        && !role.includes(requiredRole)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: user \"%s\" has role %s, and the statement requires %s"

@@ -137,7 +137,8 @@ final class SessionMonitor implements ClusterSessions {
 
   /** Returns false if the session does not exist. */
   private boolean deliverSignal(int targetId, Signal.Kind kind) {
-    var signal = new Signal(targetId, kind, context.getUserName(), context.isSuperuser());
+    var signal =
+        new Signal(targetId, kind, context.getIdentity().login().name(), context.isSuperuser());
     Signal.Result result = registry.signalLocalSession(signal);
     for (int nodeId : registry.listPossibleIssuers(targetId)) {
       if (result == Signal.Result.NO_SUCH_SESSION) {

@@ -2,12 +2,14 @@ package io.turnstile.sql.session;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.StatementScope;
 import io.turnstile.sql.access.Identity;
 import io.turnstile.sql.access.RoleDefinition;
 import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.expression.PoolAccount;
 import io.turnstile.sql.function.SettingErrors;
+import io.turnstile.sql.sort.TemporaryFileLimit;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.Strings;
@@ -82,6 +84,9 @@ final class Settings {
   /** False while the node and the role supply their defaults. */
   private boolean areChangesChecked;
 
+  /** Whether the role has a default for {@code temp_file_limit}, which it must not lift. */
+  private final boolean hasRoleFileLimit;
+
   /** Other threads read it. */
   private volatile Identity identity;
 
@@ -95,7 +100,7 @@ final class Settings {
   private Optional<Duration> lockTimeout = Optional.empty();
   private Optional<Duration> idleLockTimeout;
   private Optional<Duration> idleInTransactionTimeout = Optional.empty();
-  private SearchPath searchPath;
+  private StatementScope scope;
   private boolean isReadOnly;
   private boolean hasUnreportedChange = true;
 
@@ -115,11 +120,12 @@ final class Settings {
         Map.of(
             SESSION_USER, identity.sessionUser(), IS_SUPERUSER, hasSuperuserLogin ? "on" : "off");
     state = new State(values, values);
-    searchPath = parseSearchPath();
+    scope = createScope();
     minLoggedDuration.ifPresent(
         duration ->
             setValue(SettingDefinitions.MIN_LOGGED_DURATION, duration.toMillis() + "ms", false));
     defaults.settings().forEach(this::applyRoleSetting);
+    hasRoleFileLimit = state.currentValues.containsKey(TemporaryFileLimit.SETTING_NAME);
     areChangesChecked = true;
     startupSettings.forEach((name, value) -> setValue(Strings.toLowerCase(name), value, false));
     startupValues = state.sessionValues;
@@ -288,7 +294,7 @@ final class Settings {
     Identity newIdentity = createIdentity(getValue(SESSION_USER), getValue(ROLE));
     if (hasNewSearchPath || !newIdentity.equals(identity)) {
       identity = newIdentity;
-      searchPath = parseSearchPath();
+      scope = createScope();
     }
   }
 
@@ -296,12 +302,13 @@ final class Settings {
     return new Identity(access.getLogin(), sessionUser, role.equals("none") ? sessionUser : role);
   }
 
-  private SearchPath parseSearchPath() {
-    return SearchPath.parse(getValue("search_path"), identity.currentUser());
+  private StatementScope createScope() {
+    return new StatementScope(
+        identity, SearchPath.parse(getValue("search_path"), identity.currentUser()));
   }
 
-  SearchPath getSearchPath() {
-    return searchPath;
+  StatementScope getScope() {
+    return scope;
   }
 
   /** Follows an update of the cluster's rules. */
@@ -414,12 +421,10 @@ final class Settings {
     Optional<SettingDefinitions.Definition> definition = SettingDefinitions.findByKey(key);
     boolean isCustom = key.contains(".") && !key.startsWith("turnstile.");
 
-    if (key.equals(SettingDefinitions.MIN_LOGGED_DURATION)
-        && areChangesChecked
-        && !access.hasAttribute(identity, RoleDefinition.Attribute.SUPERUSER)) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied: setting parameter \"" + key + "\" requires a superuser");
+    if (areChangesChecked
+        && (key.equals(SettingDefinitions.MIN_LOGGED_DURATION)
+            || (hasRoleFileLimit && key.equals(TemporaryFileLimit.SETTING_NAME)))) {
+      requireSuperuser(key);
     }
     if (definition.isEmpty() && !isCustom) {
       throw SettingErrors.createUnrecognized(key);
@@ -434,6 +439,14 @@ final class Settings {
     return key.equals("timezone")
         ? parseTimeZone(normalized).regionName().orElse(normalized)
         : normalized;
+  }
+
+  void requireSuperuser(String key) {
+    if (!access.hasAttribute(identity, RoleDefinition.Attribute.SUPERUSER)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: setting parameter \"" + key + "\" requires a superuser");
+    }
   }
 
   private Optional<Duration> findTimeout(String name) {

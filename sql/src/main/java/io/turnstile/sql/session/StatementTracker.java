@@ -45,7 +45,8 @@ final class StatementTracker {
           context.getUserName(),
           statement.getShape());
     }
-    Counters counters = addExecution(statement.getShape(), statement.getRelationFilter());
+    Counters counters =
+        addExecution(statement.getShape().truncate(), statement.getRelationFilter());
     long startNanos = System.nanoTime();
     StatementResult result = countFailure(counters, startNanos, start);
     if (statement.returnsRows()) {

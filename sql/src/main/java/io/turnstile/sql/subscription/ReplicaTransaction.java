@@ -1,9 +1,10 @@
 package io.turnstile.sql.subscription;
 
 import io.turnstile.sql.BackgroundContext;
-import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.access.Acl;
+import io.turnstile.sql.access.Identity;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.ddl.SchemaChanges;
@@ -22,16 +23,15 @@ import java.util.Optional;
 public final class ReplicaTransaction implements AutoCloseable {
   private final Transaction transaction;
   private final EngineServices services;
-  private final ExecutionContext context;
+  private final Identity identity;
+  private final long timestamp = DateTimes.fromInstant(Instant.now());
   private final Catalog catalog;
   private final List<ReplicaWriter> writers = new ArrayList<>();
 
   public ReplicaTransaction(Transaction transaction, EngineServices services, String userName) {
     this.transaction = transaction;
     this.services = services;
-    context =
-        new BackgroundContext(
-            services.memoryPool(), userName, DateTimes.fromInstant(Instant.now()));
+    identity = Identity.ofSystem(userName);
     catalog = new Catalog(transaction);
   }
 
@@ -95,6 +95,12 @@ public final class ReplicaTransaction implements AutoCloseable {
 
   private ReplicaWriter createWriter(
       TableDefinition target, List<String> columnNames, List<String> keyColumnNames) {
+    // The table's owner has written its checks and defaults.
+    var context =
+        new BackgroundContext(
+            services.memoryPool(),
+            identity.switchToOwner(Acl.readOwner(transaction, target)),
+            timestamp);
     var writer =
         new ReplicaWriter(target, columnNames, keyColumnNames, transaction, context, services);
     writers.add(writer);
@@ -104,7 +110,11 @@ public final class ReplicaTransaction implements AutoCloseable {
   public void truncateTable(SubscribedTable table) {
     closeWriters();
     SchemaChanges.truncateReplica(
-        getTarget(table), new SchemaEditor(transaction, context, services));
+        getTarget(table),
+        new SchemaEditor(
+            transaction,
+            new BackgroundContext(services.memoryPool(), identity, timestamp),
+            services));
   }
 
   private void closeWriters() {

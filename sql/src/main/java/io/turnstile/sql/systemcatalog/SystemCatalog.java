@@ -325,9 +325,7 @@ public final class SystemCatalog {
   }
 
   NameResolver createResolver() {
-    return frame
-        .createAuthorizer()
-        .createResolver(createStoredCatalog(), getContext().getSearchPath());
+    return frame.createAuthorizer().createResolver(createStoredCatalog(), frame.getSearchPath());
   }
 
   /** Returns the roles and privileges of the statement's snapshot. */
@@ -389,7 +387,7 @@ public final class SystemCatalog {
     }
     List<String> schemaNames =
         name.schemaName() == null
-            ? getContext().getSearchPath().schemaNames()
+            ? frame.getSearchPath().schemaNames()
             : List.of(name.schemaName());
     return createResolver()
         .findRelation(name)
