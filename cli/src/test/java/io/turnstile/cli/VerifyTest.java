@@ -111,6 +111,33 @@ final class VerifyTest {
   }
 
   @Test
+  void stagedTransactionDoesNotCommitAValueThatWasRepaired() throws Exception {
+    LocalCluster cluster = testCluster.start(2);
+    List<LocalNode> nodes = cluster.getNodes();
+    LocalNode wrong = nodes.getLast();
+    executeSql(wrong, "CREATE TABLE account (id int PRIMARY KEY, note text, padding text)");
+    executeSql(
+        wrong,
+        "INSERT INTO account SELECT n, 'right-' || n || ';' FROM generate_series(1, 12000) n");
+    assertThat(countRightRows(wrong, "id = 6000")).isOne();
+    cluster.stopAll();
+    changeValue(wrong, "right-6000;", "wrong-6000;");
+    startNodes(cluster, nodes);
+
+    try (Connection writer = testCluster.connect(wrong)) {
+      writer.setAutoCommit(false);
+      Queries.execute(
+          writer,
+          """
+          INSERT INTO account (id, padding) SELECT n, repeat('x.', 500) FROM generate_series(1, 12000) n
+          ON CONFLICT (id) DO UPDATE SET padding = excluded.padding""");
+      runVerify(nodes, ExitCode.MISMATCH);
+      assertSqlState("40001", writer::commit);
+    }
+    assertThat(countRightRows(nodes.getFirst(), "id = 6000")).isOne();
+  }
+
+  @Test
   void indexThatContradictsItsTableIsRepairedOrRefused() throws Exception {
     LocalCluster cluster = testCluster.start(1);
     LocalNode node = cluster.getNode(0);

@@ -1,6 +1,7 @@
 package io.turnstile.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.log.ChangeLogConfiguration;
@@ -15,11 +16,13 @@ import io.turnstile.server.verify.VerifyReport;
 import io.turnstile.server.verify.VerifyReport.NodeResult;
 import io.turnstile.server.verify.VerifyReport.Outcome;
 import io.turnstile.server.verify.VerifyService;
+import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionLimits;
+import io.turnstile.transaction.dispute.Disputes;
 import io.turnstile.transaction.snapshot.Snapshot;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -202,6 +205,58 @@ final class VerifySimulationTest {
   }
 
   @Test
+  void uncomparedNodeRefusesItsOlderSnapshotsAndOffersNoCopy() {
+    commitValue(createKey(1), RIGHT_VALUE);
+    SimulatedNode wrong = nodes.getLast();
+    alterRows(wrong, List.of(createKey(1)), WRONG_VALUE);
+    assertThat(canOpenSnapshot(wrong)).isTrue();
+    try (Snapshot older =
+        simulation.await(
+            wrong.runCommand(
+                core -> core.getOrigin().getSystemCommits().acquireStrictSnapshot()))) {
+      assertThat(older.get(createKey(1))).isEqualTo(WRONG_VALUE);
+      // Its own verification cannot end meanwhile.
+      wrong.getProcess().setTaskDelay("verify", Duration.ofSeconds(30));
+      Mutation mark =
+          Disputes.NONE.withUncomparedNodeIds(List.of(wrong.getHeldNodeId())).toMutation();
+      commitMutation(mark);
+      waitUntil(() -> services.get(wrong).findRefusalReason().isPresent());
+
+      assertSoftly(
+          softly -> {
+            softly
+                .assertThatThrownBy(() -> older.get(createKey(1)))
+                .isInstanceOf(TransactionException.class);
+            softly.assertThat(canOpenSnapshot(wrong)).isFalse();
+          });
+    }
+    wrong.getProcess().setTaskDelay("verify", Duration.ZERO);
+    waitUntil(() -> readEverywhere(createKey(1)).stream().allMatch(RIGHT::equals));
+    waitUntil(() -> services.get(wrong).findRefusalReason().isEmpty());
+    assertThat(canOpenSnapshot(wrong)).isTrue();
+  }
+
+  private boolean canOpenSnapshot(SimulatedNode source) {
+    SimulatedNode client = nodes.getFirst();
+    return simulation.await(
+        client.runCommand(
+            core ->
+                client
+                    .getNetwork()
+                    .call(
+                        core.getMembershipView()
+                            .getMembership()
+                            .orElseThrow()
+                            .findMember(source.getHeldNodeId())
+                            .orElseThrow()
+                            .getPeerAddress(),
+                        SnapshotProtocol.OPEN_SNAPSHOT,
+                        new SnapshotProtocol.OpenRequest(0, LogPosition.ZERO),
+                        TIMEOUT)
+                    .handle((_, failure) -> failure == null)));
+  }
+
+  @Test
   void coordinatorThatLosesTheOthersStopsOnlyItself() {
     commitValue(createKey(1), RIGHT_VALUE);
     SimulatedNode coordinator = nodes.getFirst();
@@ -259,7 +314,10 @@ final class VerifySimulationTest {
   }
 
   private void commitValue(byte[] key, byte[] value) {
-    var put = new Mutation(Mutation.Kind.PUT, key, value);
+    commitMutation(new Mutation(Mutation.Kind.PUT, key, value));
+  }
+
+  private void commitMutation(Mutation put) {
     simulation.await(
         nodes
             .getFirst()

@@ -66,6 +66,7 @@ public final class PeerShards {
   private final EventLoop loop;
   private final LocalShards localShards;
   private final ShardVerification verification;
+  private volatile boolean areRowsInDoubt;
 
   public PeerShards(
       JoinDependencies node,
@@ -77,6 +78,18 @@ public final class PeerShards {
     this.localShards = localShards;
     this.verification = verification;
     node.network().register(DESCRIBE_SHARDS, loop, this::describeShards);
+  }
+
+  /**
+   * Offers no shard while {@code verify} doubts this node's rows, which the digests do not cover. A
+   * copy would not inherit the doubt. Callable on any thread.
+   */
+  public void setRowsInDoubt(boolean areInDoubt) {
+    areRowsInDoubt = areInDoubt;
+  }
+
+  boolean areRowsInDoubt() {
+    return areRowsInDoubt;
   }
 
   public ShardVerification getVerification() {
@@ -184,6 +197,7 @@ public final class PeerShards {
   /** Returns whether another node may copy the shard from this one. */
   boolean canOfferShard(int shardIndex) {
     return localShards.isFollowingLog()
+        && !areRowsInDoubt
         && !localShards.isMissing(shardIndex)
         && verification.getStatus(shardIndex) != Status.UNVERIFIED;
   }

@@ -68,7 +68,13 @@ public final class ShardTransfers {
             new RepairBackoff(transfer));
     liveCopier =
         new SnapshotCopier(context, sharedParts, peerShards.getVerification(), Optional.empty());
-    source = new SnapshotSource(context, isReady, peerShards::canOfferShard, this::reportDamage);
+    source =
+        new SnapshotSource(
+            context,
+            isReady,
+            peerShards::areRowsInDoubt,
+            peerShards::canOfferShard,
+            this::reportDamage);
     source.start();
   }
 

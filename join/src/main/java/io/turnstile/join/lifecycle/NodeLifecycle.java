@@ -210,6 +210,11 @@ public final class NodeLifecycle {
     transfers.setMaxBytesPerSecond(bytesPerSecond);
   }
 
+  /** See {@link PeerShards#setRowsInDoubt}. */
+  public void setRowsInDoubt(boolean areInDoubt) {
+    peerShards.setRowsInDoubt(areInDoubt);
+  }
+
   /** Leaves the node's link to its commits for a few seconds. Callable on any thread. */
   public void pauseUploads() {
     transfers.pauseUploads();

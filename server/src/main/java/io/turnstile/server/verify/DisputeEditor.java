@@ -1,10 +1,15 @@
 package io.turnstile.server.verify;
 
+import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.transaction.attempt.CommitPlan;
 import io.turnstile.transaction.dispute.Disputes;
 import io.turnstile.transaction.snapshot.Keys;
+import io.turnstile.transaction.staging.Stage;
 import io.turnstile.transaction.staging.SystemCommits;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Commits one verification's changes of the {@link Disputes}. It fails if another verification has
@@ -46,12 +51,26 @@ final class DisputeEditor {
       throw new IllegalStateException(
           "another verify has changed the disputed keys meanwhile; run this one again");
     }
+    // The coordinator itself can be uncompared.
+    plan.getSnapshot().ignoreDisputes();
     plan.addPointRead(Disputes.KEY);
     plan.addStoredWrite(next.toMutation());
     // A transaction that has read a disputed key must repeat that read before it commits.
-    next.getRefusedKeys().getRanges().stream()
-        .mapToLong(range -> Keys.getRelationId(range.start()))
-        .distinct()
-        .forEach(plan::invalidateRelation);
+    Set<Long> relationIds =
+        next.getRefusedKeys().getRanges().stream()
+            .map(range -> Keys.getRelationId(range.start()))
+            .collect(Collectors.toCollection(TreeSet::new));
+    relationIds.forEach(plan::invalidateRelation);
+    // A stage has replaced its transaction's reads, which therefore cannot be repeated.
+    plan.discardStages(
+        plan.readDirectory().stages().stream()
+            .filter(
+                stage ->
+                    stage.state() == Stage.State.OPEN && relationIds.contains(stage.relationId()))
+            .toList());
+    if (!disputes.uncomparedNodeIds().containsAll(next.uncomparedNodeIds())) {
+      // Every statement reads the catalog, so none commits without a snapshot that has the change.
+      plan.invalidateRelation(Catalog.RELATION_ID);
+    }
   }
 }

@@ -95,6 +95,7 @@ final class DisputeMonitor {
               try (snapshot) {
                 disputes = snapshot.getStoredView().readDisputes();
               }
+              core.getLifecycle().setRowsInDoubt(findRefusalReason().isPresent());
             },
             reader);
   }

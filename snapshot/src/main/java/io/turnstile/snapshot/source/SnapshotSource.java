@@ -47,6 +47,7 @@ public final class SnapshotSource {
   private final EventLoop loop;
   private final BooleanSupplier isReady;
   private final IntPredicate canOfferShard;
+  private final BooleanSupplier areRowsInDoubt;
   private final Store.Listener damageListener;
   private final Path snapshotsDirectory;
 
@@ -65,10 +66,12 @@ public final class SnapshotSource {
   public SnapshotSource(
       CopyContext context,
       BooleanSupplier isReady,
+      BooleanSupplier areRowsInDoubt,
       IntPredicate canOfferShard,
       Store.Listener damageListener) {
     this.canOfferShard = canOfferShard;
     this.isReady = isReady;
+    this.areRowsInDoubt = areRowsInDoubt;
     this.context = context;
     this.damageListener = damageListener;
     loop = context.getLoop();
@@ -145,6 +148,9 @@ public final class SnapshotSource {
   private void checkCanBeSource() {
     if (!context.localNode().isServing()) {
       throw new IllegalStateException("the node is not serving");
+    }
+    if (areRowsInDoubt.getAsBoolean()) {
+      throw new IllegalStateException("verify has yet to compare the node's rows");
     }
     if (context.isDiskSpaceLow()) {
       throw new IllegalStateException(

@@ -14,12 +14,16 @@ public final class DisputeTracker {
   public static final String UNCOMPARED_REASON =
       "its rows may differ from the other nodes', and verify has yet to compare them";
 
+  private static final KeyRangeSet ALL_KEYS =
+      KeyRangeSet.of(List.of(new KeyRange(new byte[] {1}, new byte[] {(byte) 0xFF})));
+
   /** The decoded {@link Disputes} of the snapshot at {@code position}. */
   private record Entry(
       long position, byte @Nullable [] value, KeyRangeSet refusedKeys, boolean isNodeUncompared) {}
 
   /**
-   * @param keys includes every key that this process has seen refused
+   * @param keys includes every key that this process has seen refused; all keys once it was
+   *     uncompared
    * @param position that of the snapshot in which it last saw other refused keys. An older snapshot
    *     can have wrong values for {@code keys}, also after their repair.
    */
@@ -120,12 +124,14 @@ public final class DisputeTracker {
   private synchronized Entry decodeEntry(long position, byte @Nullable [] value) {
     Disputes disputes = Disputes.decode(value);
     KeyRangeSet refusedKeys = disputes.getRefusedKeys();
-    if (!refusedKeys.isEmpty()) {
+    boolean isNodeUncompared = disputes.uncomparedNodeIds().contains(nodeId);
+    KeyRangeSet doubtedKeys = isNodeUncompared ? ALL_KEYS : refusedKeys;
+    if (!doubtedKeys.isEmpty()) {
       history =
           new History(
-              Math.max(position, history.position()), history.keys().union(refusedKeys).coarsen());
+              Math.max(position, history.position()), history.keys().union(doubtedKeys).coarsen());
     }
-    return new Entry(position, value, refusedKeys, disputes.uncomparedNodeIds().contains(nodeId));
+    return new Entry(position, value, refusedKeys, isNodeUncompared);
   }
 
   private static TransactionException createConflict() {
