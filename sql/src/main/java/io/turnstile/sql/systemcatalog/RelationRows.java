@@ -6,6 +6,8 @@ import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.SequenceDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.ViewDefinition;
+import io.turnstile.sql.parser.ExpressionSyntax;
+import io.turnstile.sql.parser.Parser;
 import io.turnstile.sql.type.Collation;
 import io.turnstile.sql.type.SqlType;
 import java.util.ArrayList;
@@ -103,8 +105,19 @@ final class RelationRows {
     }
   }
 
+  /** As in PostgreSQL, {@code DEFAULT NULL} is none. Debezium would take its text for a value. */
   static boolean hasDefault(ColumnDefinition column) {
-    return column.getDefaultExpression().isPresent() && !column.isIdentity();
+    return !column.isIdentity()
+        && column
+            .getDefaultExpression()
+            .filter(text -> column.isGenerated() || !isNull(Parser.parseExpression(text)))
+            .isPresent();
+  }
+
+  private static boolean isNull(ExpressionSyntax expression) {
+    return expression instanceof ExpressionSyntax.TypeCast(ExpressionSyntax operand, _)
+        ? isNull(operand)
+        : expression instanceof ExpressionSyntax.NullLiteral;
   }
 
   static void addDefaults(SystemCatalog catalog, ObjectSet objects, Rows rows) {
