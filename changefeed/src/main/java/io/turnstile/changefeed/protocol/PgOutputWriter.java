@@ -1,16 +1,20 @@
 package io.turnstile.changefeed.protocol;
 
 import io.turnstile.runtime.BinaryWriter;
+import io.turnstile.sql.SqlException;
+import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Publication;
 import io.turnstile.sql.catalog.TableReplication;
 import io.turnstile.sql.replication.Lsns;
 import io.turnstile.sql.replication.PublishedTable;
 import io.turnstile.sql.replication.RowChange;
+import io.turnstile.sql.type.ArrayValues;
 import io.turnstile.sql.type.BinaryFormat;
 import io.turnstile.sql.type.DateTimes;
 import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -26,10 +30,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class PgOutputWriter {
   /** A value that belongs at {@code offset} of the buffer, and is sent without a whole copy. */
-  private record LargeValue(int offset, byte[] bytes, boolean isHex) {}
+  private record LargeValue(int offset, Consumer<Consumer<ByteBuffer>> sender) {}
+
+  /** PostgreSQL's limit, which its clients rely on. */
+  private static final int MAX_MESSAGE_BYTES = 1 << 30;
 
   private static final int MIN_LARGE_VALUE_BYTES = 8 << 10;
-  private static final int HEX_PIECE_BYTES = 32 << 10;
+  private static final int PIECE_BYTES = 32 << 10;
   private static final int INITIAL_CAPACITY_BYTES = 128 << 10;
 
   /** As in PostgreSQL, a description has no LSN that a consumer could confirm or resume at. */
@@ -70,7 +77,7 @@ final class PgOutputWriter {
       int offset = 0;
       for (LargeValue value : largeValues) {
         sink.accept(bytes.slice(offset, value.offset - offset));
-        sendLargeValue(value, sink);
+        value.sender.accept(sink);
         offset = value.offset;
       }
       sink.accept(bytes.position(offset));
@@ -83,17 +90,37 @@ final class PgOutputWriter {
     }
   }
 
-  private static void sendLargeValue(LargeValue value, Consumer<ByteBuffer> sink) {
-    if (!value.isHex) {
-      sink.accept(ByteBuffer.wrap(value.bytes));
-      return;
-    }
-    for (int start = 0; start < value.bytes.length; start += HEX_PIECE_BYTES) {
+  private static void sendHex(byte[] bytes, Consumer<ByteBuffer> sink) {
+    for (int start = 0; start < bytes.length; start += PIECE_BYTES) {
       String piece =
-          HexFormat.of()
-              .formatHex(value.bytes, start, Math.min(value.bytes.length, start + HEX_PIECE_BYTES));
+          HexFormat.of().formatHex(bytes, start, Math.min(bytes.length, start + PIECE_BYTES));
       sink.accept(ByteBuffer.wrap(piece.getBytes(StandardCharsets.US_ASCII)));
     }
+  }
+
+  /** An array's text can be thousands of times longer than its logged form. */
+  private void formatInPieces(SqlType type, Object value, Consumer<ByteBuffer> sink) {
+    if (!type.isArray() || type.isVector()) {
+      sink.accept(encodeText(type.formatText(value, style)));
+      return;
+    }
+    var text = new StringBuilder();
+    ArrayValues.formatInPieces(
+        type.getElementType(),
+        (List<?>) value,
+        style,
+        piece -> {
+          if (text.length() >= PIECE_BYTES) {
+            sink.accept(encodeText(text.toString()));
+            text.setLength(0);
+          }
+          text.append(piece);
+        });
+    sink.accept(encodeText(text.toString()));
+  }
+
+  private static ByteBuffer encodeText(String text) {
+    return ByteBuffer.wrap(text.getBytes(StandardCharsets.UTF_8));
   }
 
   void writeKeepalive(long lsn, boolean shouldReply) {
@@ -188,28 +215,66 @@ final class PgOutputWriter {
         buffer.writeInt(2 + 2 * raw.length);
         buffer.writeByte('\\');
         buffer.writeByte('x');
-        addLargeValue(raw, true);
+        addLargeValue(sink -> sendHex(raw, sink));
+        countLargeBytes(2 * raw.length);
         continue;
       }
       // Each value states its format, and an enum is logged as text.
       boolean isBinaryValue = isBinary && table.columns().get(i).enumTypeName().isEmpty();
+      buffer.writeByte(isBinaryValue ? 'b' : 't');
+      if (!isBinaryValue && (value instanceof List || value instanceof BigDecimal)) {
+        writeExpandingText(types[i], value);
+        continue;
+      }
       byte[] bytes =
           isBinaryValue
               ? BinaryFormat.encode(types[i], value)
               : types[i].formatText(value, style).getBytes(StandardCharsets.UTF_8);
-      buffer.writeByte(isBinaryValue ? 'b' : 't');
       buffer.writeInt(bytes.length);
       if (bytes.length < MIN_LARGE_VALUE_BYTES) {
         buffer.writeRaw(bytes, 0, bytes.length);
       } else {
-        addLargeValue(bytes, false);
+        addLargeValue(sink -> sink.accept(ByteBuffer.wrap(bytes)));
+        countLargeBytes(bytes.length);
       }
     }
   }
 
-  private void addLargeValue(byte[] bytes, boolean isHex) {
-    largeValues.add(new LargeValue(buffer.getSizeBytes(), bytes, isHex));
-    largeValueBytes += (isHex ? 2 : 1) * bytes.length;
+  /** No reservation covers this text, so a long one is only measured, and formatted again later. */
+  private void writeExpandingText(SqlType type, Object value) {
+    int lengthOffset = buffer.getSizeBytes();
+    buffer.writeInt(0);
+    int startBytes = getSizeBytes();
+    formatInPieces(
+        type,
+        value,
+        piece -> {
+          // Only the last piece can be short.
+          if (getSizeBytes() == startBytes && piece.limit() < MIN_LARGE_VALUE_BYTES) {
+            buffer.writeRaw(piece.array(), piece.arrayOffset(), piece.limit());
+          } else {
+            countLargeBytes(piece.limit());
+          }
+        });
+    int sizeBytes = getSizeBytes() - startBytes;
+    buffer.overwriteInt(lengthOffset, sizeBytes);
+    if (sizeBytes >= MIN_LARGE_VALUE_BYTES) {
+      addLargeValue(sink -> formatInPieces(type, value, sink));
+    }
+  }
+
+  private void addLargeValue(Consumer<Consumer<ByteBuffer>> sender) {
+    largeValues.add(new LargeValue(buffer.getSizeBytes(), sender));
+  }
+
+  private void countLargeBytes(int sizeBytes) {
+    largeValueBytes += sizeBytes;
+    if (getSizeBytes() - sizeBeforeMessageBytes >= MAX_MESSAGE_BYTES) {
+      throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "the text of a row exceeds maxMessageBytes=" + MAX_MESSAGE_BYTES)
+          .withHint("Stream it with the option binary.");
+    }
   }
 
   private void writeString(String text) {

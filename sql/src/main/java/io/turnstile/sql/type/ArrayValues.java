@@ -4,7 +4,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -43,22 +43,37 @@ public final class ArrayValues {
   }
 
   static String format(SqlType elementType, List<?> elements, OutputStyle style) {
+    var result = new StringBuilder();
+    formatInPieces(
+        elementType,
+        elements,
+        style,
+        piece -> Limits.checkValueLength(result.append(piece).length()));
+    return result.toString();
+  }
+
+  /** Passes an array's text, of any length, to {@code sink}. A piece has at most one element. */
+  public static void formatInPieces(
+      SqlType elementType, List<?> elements, OutputStyle style, Consumer<String> sink) {
     boolean hasBounds = elements instanceof ZeroBasedList && !elements.isEmpty();
-    var result =
-        new StringJoiner(",", hasBounds ? "[0:" + (elements.size() - 1) + "]={" : "{", "}");
+    sink.accept(hasBounds ? "[0:" + (elements.size() - 1) + "]={" : "{");
+    boolean isFirst = true;
     for (Object element : elements) {
+      if (!isFirst) {
+        sink.accept(",");
+      }
+      isFirst = false;
       if (element == null) {
-        result.add("NULL");
+        sink.accept("NULL");
         continue;
       }
       String text = elementType.formatText(element, style);
-      result.add(
+      sink.accept(
           NEEDS_QUOTES.matcher(text).find()
               ? '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"'
               : text);
-      Limits.checkValueLength(result.length());
     }
-    return result.toString();
+    sink.accept("}");
   }
 
   static List<@Nullable Object> parse(SqlType elementType, String text, SqlTimeZone timeZone) {
