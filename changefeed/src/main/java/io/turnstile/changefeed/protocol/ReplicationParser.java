@@ -2,6 +2,7 @@ package io.turnstile.changefeed.protocol;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.parser.Lexer;
 import io.turnstile.sql.parser.Token;
 import io.turnstile.sql.parser.TokenStream;
@@ -105,9 +106,12 @@ final class ReplicationParser {
       throw SqlException.createUnsupported("proto_version=" + version)
           .withHint("Use 1 to " + MAX_PROTOCOL_VERSION + ".");
     }
-    TokenStream names = createStream(removeRequiredOption(options, "publication_names"));
-    Set<String> publicationNames = Set.copyOf(names.parseList(names::parseLabel));
-    requireEnd(names);
+    String names = removeRequiredOption(options, "publication_names");
+    Set<String> publicationNames =
+        Identifiers.parseList(names)
+            .filter(list -> !list.isEmpty() && !list.contains(""))
+            .map(Set::copyOf)
+            .orElseThrow(() -> createInvalidOption("publication_names", names));
     boolean isBinary = removeFlag(options, "binary");
     // These only permit messages that this server never sends.
     List.of("messages", "streaming", "two_phase").forEach(option -> removeFlag(options, option));
