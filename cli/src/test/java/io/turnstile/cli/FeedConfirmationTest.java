@@ -1,10 +1,14 @@
 package io.turnstile.cli;
 
+import static io.turnstile.cli.PublisherTest.query;
+import static io.turnstile.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.cli.FeedClient.Event;
 import io.turnstile.workload.Queries;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -53,6 +57,39 @@ final class FeedConfirmationTest {
       }
       assertThat(keepaliveCount).as("replies inside the transaction").isPositive();
     }
+  }
+
+  /** The status update that confirms is also what keeps a consumer from counting as silent. */
+  @Test
+  void confirmationsCountWhileTheConsumerIsNotReadingAndAtItsDisconnection() throws Exception {
+    LocalCluster cluster = testCluster.start(1);
+    LocalNode node = cluster.getNode(0);
+    try (Connection connection = testCluster.connect(node)) {
+      createSlot(connection);
+      Queries.execute(connection, "INSERT INTO t VALUES (-1)");
+      Queries.execute(connection, "INSERT INTO t VALUES (-2)");
+      Queries.execute(connection, LARGE_INSERT);
+      long secondLsn;
+      try (var feed = new FeedClient(cluster.getJdbcUrl(node))) {
+        feed.startStream("s", "p", 0);
+        long firstLsn = feed.readTransaction().getLast().lsn();
+        secondLsn = feed.readTransaction().getLast().lsn();
+        // Lets the node fill the socket buffers. The result does not depend on that.
+        Thread.sleep(1000);
+        feed.confirmLsn(firstLsn);
+        waitUntil("the node has the first LSN", () -> readConfirmedLsn(connection) == firstLsn);
+        feed.confirmLsn(secondLsn);
+      }
+      waitUntil(
+          "the slot is free",
+          () -> query(connection, "SELECT active FROM pg_replication_slots").equals(List.of("f")));
+      assertThat(readConfirmedLsn(connection)).isEqualTo(secondLsn);
+    }
+  }
+
+  private static long readConfirmedLsn(Connection connection) throws SQLException {
+    return FeedClient.parseLsn(
+        query(connection, "SELECT confirmed_flush_lsn FROM pg_replication_slots").getFirst());
   }
 
   private static void createSlot(Connection connection) throws Exception {

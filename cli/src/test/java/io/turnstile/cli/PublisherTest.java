@@ -20,6 +20,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.Future;
@@ -96,6 +97,119 @@ final class PublisherTest {
     assertThat(clients.runPsql("COPY t TO STDOUT")).isEqualTo("1\tabcdefg\n");
     assertThat(clients.runClient("psql", "-c", "COPY t (size) TO STDOUT").toString())
         .contains("is a generated column");
+  }
+
+  @Test
+  void sendsAGeneratedColumnOfTheKeyOnlyIfRowsAreAmbiguousWithoutIt() throws Exception {
+    String createTable =
+        "CREATE TABLE u (id int, n int, g int GENERATED ALWAYS AS (id * 2) STORED, PRIMARY KEY (g, %s));"
+            + " INSERT INTO u VALUES (1, 5); DELETE FROM u; DROP TABLE u";
+    FeedClient feed = publishAndStream();
+    execute(createTable.formatted("id"));
+    assertThat(feed.readChanges()).containsExactly("I u {id=1, n=5}", "D u {id=1}");
+    execute(createTable.formatted("n"));
+    assertThat(feed.readChanges()).containsExactly("I u {id=1, n=5, g=2}", "D u {n=5, g=2}");
+  }
+
+  /** Debezium replaces each null with the text of its column's default. */
+  @Test
+  void defaultNullIsNoDefault() throws Exception {
+    execute(
+        "CREATE TABLE u (a text DEFAULT NULL, b varchar(9) DEFAULT (null::text), c text DEFAULT 'NULL')");
+    assertThat(
+            query(
+                "SELECT column_name FROM information_schema.columns WHERE table_name = 'u' AND column_default IS NOT NULL"))
+        .containsExactly("c");
+  }
+
+  @Test
+  void sendsEachTruncationAsItsOwnMessage() throws Exception {
+    execute("CREATE TABLE u (id int REFERENCES t)");
+    FeedClient feed = publishAndStream();
+    execute("TRUNCATE u CASCADE; TRUNCATE t CASCADE");
+    assertThat(feed.readChanges()).containsExactly("T u", "T t,u");
+  }
+
+  @Test
+  void renamedPublicationDeliversItsBacklogUnderEitherName() throws Exception {
+    execute("CREATE PUBLICATION q FOR TABLE t");
+    createSlot("s");
+    execute("INSERT INTO t VALUES (1)");
+    execute("ALTER PUBLICATION q RENAME TO p");
+    execute("INSERT INTO t VALUES (2)");
+    FeedClient feed = connectFeed(1);
+    feed.startStream("s", "q", 0);
+    assertThat(feed.readChanges()).containsExactly("I t {id=1}");
+    assertFails(feed::readChanges, "42704");
+    feed = startFeed(1, 0);
+    assertThat(feed.readChanges()).containsExactly("I t {id=1}");
+    assertThat(feed.readChanges()).containsExactly("I t {id=2}");
+  }
+
+  @Test
+  void newerPublicationFailsBeforeTheBacklogOfItsTablesIsSkipped() throws Exception {
+    execute("CREATE TABLE u (id int); CREATE PUBLICATION q FOR TABLE t");
+    createSlot("s");
+    execute("INSERT INTO u VALUES (1)");
+    execute("INSERT INTO t VALUES (1)");
+    long backlogLsn = readCurrentLsn();
+    execute("CREATE PUBLICATION p FOR TABLE t, u");
+    execute("INSERT INTO u VALUES (2)");
+    FeedClient feed = startFeed(1, 0);
+    assertFails(
+        () -> {
+          while (true) {
+            assertThat(feed.readEvent().lsn()).isLessThan(backlogLsn);
+          }
+        },
+        "42704");
+
+    // Beside the older publication, the new one only adds a table, which a consumer copies.
+    FeedClient both = connectFeed(1);
+    both.startStream("s", "p, Q", 0);
+    assertThat(both.readChanges()).containsExactly("I t {id=1}");
+    assertThat(both.readChanges()).containsExactly("I u {id=2}");
+  }
+
+  @Test
+  void publicationCanFollowItsSlotAndBeReplacedIfItsTablesHaveNoUnloggedChange() throws Exception {
+    createSlot("s");
+    execute("CREATE TABLE u (id int); INSERT INTO u VALUES (1)");
+    execute("CREATE PUBLICATION p FOR TABLE t");
+    FeedClient feed = startFeed(1, 0);
+    String replacement = "DROP PUBLICATION p; %s; CREATE PUBLICATION p FOR TABLE t";
+    execute(replacement.formatted("INSERT INTO u VALUES (2)"));
+    execute(
+        "INSERT INTO t VALUES (1); "
+            + replacement.formatted("ALTER TABLE t ALTER id TYPE bigint USING id + 0")
+            + "; INSERT INTO t VALUES (2)");
+    assertThat(feed.readChanges()).containsExactly("I t {id=1}", "I t {id=2}");
+    execute(replacement.formatted("TRUNCATE t"));
+    assertFails(feed::readChanges, "42704");
+  }
+
+  @Test
+  void publicationNamesNeedNoQuotes() throws Exception {
+    execute("CREATE PUBLICATION \"1-sale\" FOR TABLE t");
+    createSlot("s");
+    FeedClient feed = connectFeed(1);
+    feed.startStream("s", "1-sale", 0);
+    execute("INSERT INTO t VALUES (1)");
+    assertThat(feed.readChanges()).containsExactly("I t {id=1}");
+    execute("DROP PUBLICATION \"1-sale\"");
+  }
+
+  @Test
+  void waitOfNewSlotEndsAtLockTimeoutAndNeverIsForItsOwnTransaction() throws Exception {
+    execute("CREATE PUBLICATION p FOR TABLE t");
+    Connection load =
+        beginTransaction(LARGE_INSERT.formatted(1) + "; " + LARGE_INSERT.formatted(100_000));
+    Connection creator = connectFeed(1).getConnection();
+    Queries.execute(creator, "SET lock_timeout = '200ms'; SET statement_timeout = '30s'");
+    String creation = "SELECT pg_create_logical_replication_slot('s', 'pgoutput')";
+    assertFails(() -> query(creator, creation), "55P03");
+    Queries.execute(load, "SET statement_timeout = '30s'");
+    assertFails(() -> query(load, creation), "25001");
   }
 
   @Test
@@ -451,6 +565,22 @@ final class PublisherTest {
       results.add(Tasks.start("consumer", () -> feed.readChanges().equals(List.of(expected))));
     }
     assertThat(results).allMatch(Tasks::getResult);
+  }
+
+  @Test
+  void deliversAnArrayWhoseTextExceedsTheLimitOfValues() throws Exception {
+    execute("CREATE TABLE u (a numeric[], b text[], c numeric, d int[])");
+    FeedClient feed = publishAndStream();
+    execute(
+        "INSERT INTO u SELECT array_agg(0e-16000), array_agg('é é é é'::text), 0e-16000, '{1,NULL}' FROM generate_series(1, 1100)");
+    String zero = "0." + "0".repeat(16_000);
+    String expected =
+        "I u {a={%s}, b={%s}, c=%s, d={1,NULL}}"
+            .formatted(
+                String.join(",", Collections.nCopies(1100, zero)),
+                String.join(",", Collections.nCopies(1100, "\"é é é é\"")),
+                zero);
+    assertThat(feed.readChanges().equals(List.of(expected))).isTrue();
   }
 
   @Test

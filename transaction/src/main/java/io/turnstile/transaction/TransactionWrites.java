@@ -24,6 +24,15 @@ public interface TransactionWrites {
    */
   void countRowChange(RowChanges.Table table, RowChanges.CountKind kind);
 
+  /** Returns the number of counted insertions, updates and deletions. No rollback lowers it. */
+  long getChangeCount();
+
+  /** Corrects {@link #getChangeCount} for a consumer, which gets truncations but no rewrites. */
+  void setChangeCount(long changeCount);
+
+  /** Returns whether row changes are in the log already, ahead of the commit. */
+  boolean hasStagedRowChanges();
+
   /**
    * Bounds memory during a large statement, and should follow every row written. If the writes
    * since the last savepoint are large, it moves them into the replicated store, where they stay

@@ -8,7 +8,9 @@ import io.turnstile.log.Mutation;
 import io.turnstile.log.RowChanges;
 import io.turnstile.runtime.BinaryReader;
 import io.turnstile.sql.catalog.Publications;
+import io.turnstile.sql.replication.CountedTable;
 import io.turnstile.sql.replication.Lsns;
+import io.turnstile.sql.replication.PublicationEvent;
 import io.turnstile.sql.replication.PublishedTable;
 import io.turnstile.sql.replication.RowChange;
 import io.turnstile.sql.type.SqlType;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,12 @@ public final class ChangeDecoder {
 
   /** The chunks of the stages that are still open, in the order of each stage's first chunk. */
   private final SequencedMap<Long, List<ChunkLocation>> chunksByStageId = new LinkedHashMap<>();
+
+  /**
+   * The current commit's writes of publications' keys, until it turns out to have logged events.
+   * Release 0.4.0 logged none, and these show only its net effect, or the move of its stage.
+   */
+  private final List<PublicationEvent> inferredEvents = new ArrayList<>();
 
   /** {@code listener} receives only the commits after {@code startPosition}. */
   public ChangeDecoder(BatchSource source, ChangeListener listener, long startPosition) {
@@ -118,6 +127,12 @@ public final class ChangeDecoder {
     }
 
     @Override
+    public void visitControlRecord(LogRecord record) {
+      finishRecord();
+      super.visitControlRecord(record);
+    }
+
+    @Override
     public void visitMutation(
         Mutation.Kind kind,
         byte[] bytes,
@@ -134,23 +149,26 @@ public final class ChangeDecoder {
                 kind == Mutation.Kind.PUT
                     ? Arrays.copyOfRange(bytes, valueStart, valueStart + valueLength)
                     : null);
-      } else if (kind == Mutation.Kind.DELETE
+      } else if (kind != Mutation.Kind.DELETE_RANGE
           && position > startPosition
           && keyLength > PUBLICATION_PREFIX.length
           && startsWith(bytes, keyStart, PUBLICATION_PREFIX)) {
-        listener.acceptRemovedPublication(
-            Publications.decodeName(Arrays.copyOfRange(bytes, keyStart, keyStart + keyLength)),
-            position);
+        String name =
+            Publications.decodeName(Arrays.copyOfRange(bytes, keyStart, keyStart + keyLength));
+        if (kind == Mutation.Kind.DELETE) {
+          inferredEvents.add(new PublicationEvent(name, "", 0, 0, List.of()));
+        } else {
+          byte[] value = Arrays.copyOfRange(bytes, valueStart, valueStart + valueLength);
+          inferredEvents.add(
+              new PublicationEvent(
+                  "", name, Publications.decodePublication(value).id(), 0, List.of()));
+        }
       }
     }
 
     @Override
     public void visitRowChanges(byte[] bytes, int start, int length) {
       ByteBuffer block = ByteBuffer.wrap(bytes, start, length);
-      RowChanges.visitCounts(block, (_, _) -> {});
-      if (!block.hasRemaining()) {
-        return;
-      }
       RowChanges.ChunkHeader header = RowChanges.findChunkHeader(block);
       if (header != null) {
         chunksByStageId
@@ -159,11 +177,21 @@ public final class ChangeDecoder {
       } else if (position > startPosition) {
         listener.beginTransaction(position, batch.getEpochMicros());
         RowChanges.visitEntries(block, new BlockDecoder(position));
-        listener.commitTransaction(position);
+        commitTransaction(() -> listCountedTables(ByteBuffer.wrap(bytes, start, length)));
       }
     }
 
+    private void commitTransaction(Supplier<List<CountedTable>> changedTables) {
+      inferredEvents.forEach(listener::acceptPublicationEvent);
+      inferredEvents.clear();
+      listener.commitTransaction(position, changedTables);
+    }
+
     void finishRecord() {
+      if (!inferredEvents.isEmpty()) {
+        listener.beginTransaction(position, batch.getEpochMicros());
+        commitTransaction(List::of);
+      }
       if (writtenDirectory != null) {
         chunksByStageId
             .keySet()
@@ -195,10 +223,15 @@ public final class ChangeDecoder {
 
     @Override
     public void visitChange(DecodedTable table, BinaryReader change) {
-      listener.acceptChange(
-          table.table,
-          RowChange.read(change, table.types),
-          Lsns.getChangeLsn(position, changeIndex++));
+      RowChange decoded = RowChange.read(change, table.types);
+      // An event takes an LSN too, so that every release numbers the other changes alike.
+      long lsn = Lsns.getChangeLsn(position, changeIndex++);
+      if (PublicationEvent.isEventTable(table.table)) {
+        inferredEvents.clear();
+        listener.acceptPublicationEvent(PublicationEvent.decode(decoded));
+      } else {
+        listener.acceptChange(table.table, decoded, lsn);
+      }
     }
 
     @Override
@@ -223,6 +256,12 @@ public final class ChangeDecoder {
             }
           }
         });
+  }
+
+  private static List<CountedTable> listCountedTables(ByteBuffer block) {
+    List<CountedTable> tables = new ArrayList<>();
+    RowChanges.visitCounts(block, (table, _) -> tables.add(CountedTable.decodeTable(table)));
+    return tables;
   }
 
   private static DecodedTable decodeDescription(RowChanges.Table encoded) {

@@ -1,7 +1,11 @@
 package io.turnstile.changefeed.decoding;
 
+import io.turnstile.sql.replication.CountedTable;
+import io.turnstile.sql.replication.PublicationEvent;
 import io.turnstile.sql.replication.PublishedTable;
 import io.turnstile.sql.replication.RowChange;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** Receives committed changes in commit order, and within a transaction in statement order. */
 public interface ChangeListener {
@@ -11,10 +15,10 @@ public interface ChangeListener {
   /** Equal descriptions usually are the same {@code table} object. */
   void acceptChange(PublishedTable table, RowChange change, long lsn);
 
-  default void commitTransaction(long position) {}
+  default void acceptPublicationEvent(PublicationEvent event) {}
 
-  /** The commit at {@code position} has dropped or renamed the publication {@code name}. */
-  default void acceptRemovedPublication(String name, long position) {}
+  /** {@code changedTables} is valid during the call, and includes the unpublished ones. */
+  default void commitTransaction(long position, Supplier<List<CountedTable>> changedTables) {}
 
   /** The decoder began after the first chunks of this transaction, whose changes it omits. */
   void acceptMissingChunks(long position, long missingChunkCount);

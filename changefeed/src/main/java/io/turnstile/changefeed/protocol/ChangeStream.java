@@ -1,19 +1,24 @@
 package io.turnstile.changefeed.protocol;
 
 import io.turnstile.changefeed.decoding.ChangeListener;
+import io.turnstile.changefeed.slot.CatalogPublications;
 import io.turnstile.changefeed.slot.ClusterSlots;
 import io.turnstile.changefeed.slot.SlotReader;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.replication.CountedTable;
 import io.turnstile.sql.replication.Lsns;
+import io.turnstile.sql.replication.PublicationEvent;
 import io.turnstile.sql.replication.PublishedTable;
 import io.turnstile.sql.replication.ReplicationSlots;
 import io.turnstile.sql.replication.RowChange;
 import java.io.Serial;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +32,9 @@ final class ChangeStream implements ChangeListener {
     @Serial private static final long serialVersionUID = 1;
   }
 
+  private record Started(
+      SlotReader reader, RequestedPublications publications, PublicationFilter filter) {}
+
   private static final int FLUSH_BYTES = 64 << 10;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration PING_INTERVAL = ReplicationSlots.CONSUMER_TIMEOUT.dividedBy(6);
@@ -38,13 +46,13 @@ final class ChangeStream implements ChangeListener {
   private static final int FLUSH_LSN_OFFSET = 9;
 
   private final ReplicationCommand.StartReplication command;
+  private final ClusterSlots slots;
   private final ReplicationClient client;
   private final ExecutionContext context;
   private final PgOutputWriter writer;
-  private final PublicationFilter filter;
 
-  /** Non-null from the acquisition of the slot, which precedes every call of the listener. */
-  private @Nullable SlotReader reader;
+  /** Non-null from {@code CopyBothResponse}, which precedes every call of the listener. */
+  private @Nullable Started started;
 
   private int changeCount;
   private long pollNanos = System.nanoTime();
@@ -62,48 +70,93 @@ final class ChangeStream implements ChangeListener {
 
   ChangeStream(
       ReplicationCommand.StartReplication command,
+      ClusterSlots slots,
       ReplicationClient client,
       ExecutionContext context) {
     this.command = command;
+    this.slots = slots;
     this.client = client;
     this.context = context;
     writer = new PgOutputWriter(command.isBinary(), context.getOutputStyle());
-    filter = new PublicationFilter(command.publicationNames(), writer);
   }
 
   /** Returns after the consumer's {@code CopyDone}, when the slot is free again. */
-  void streamUntilDone(ClusterSlots slots) {
+  void streamUntilDone() {
     var request =
         new SlotReader.Request(
             command.slotName(),
             Lsns.getCompletePosition(command.startLsn()),
             this,
             client::terminateConnection);
-    try (SlotReader acquired = slots.acquireSlot(request, context)) {
-      reader = acquired;
+    try (SlotReader reader = slots.acquireSlot(request, context)) {
+      // After the acquisition, so that the catalog is not older than the stream's position.
+      CatalogPublications catalog = slots.readPublications(command.publicationNames(), context);
+      var publications =
+          new RequestedPublications(
+              command.publicationNames(),
+              catalog,
+              search -> reader.readAhead(search, catalog.position(), () -> continueSearch(search)));
+      publications.requireKnownNames();
+      started = new Started(reader, publications, new PublicationFilter(publications, writer));
       client.startStream();
-      while (true) {
-        if (!acquired.readTransactions()) {
-          writer.flushTo(client::sendMessages);
-          acquired.waitForLog(POLL_INTERVAL);
-        }
-        pollIfDue();
-      }
+      streamTransactions(reader);
     } catch (CopyDoneException _) {
       // The buffered messages were never sent, so the consumer has not confirmed them.
     }
   }
 
+  private void streamTransactions(SlotReader reader) {
+    try {
+      while (true) {
+        if (!reader.readTransactions()) {
+          flushMessages();
+          reader.waitForLog(POLL_INTERVAL);
+        }
+        pollIfDue();
+      }
+    } catch (SqlException e) {
+      // The transactions before a publication's end precede the error.
+      if (e.getState() == SqlState.UNDEFINED_OBJECT) {
+        flushMessages();
+      }
+      throw e;
+    } finally {
+      // A consumer can confirm and disconnect between two polls.
+      client.drainMessages(this::handleFeedback);
+    }
+  }
+
+  private boolean continueSearch(PublicationSearch search) {
+    if (started == null) {
+      context.checkCancellation();
+    } else {
+      pollIfDue();
+    }
+    return !search.isFinished();
+  }
+
+  /** A consumer that has stopped reading can still confirm, and is then not silent. */
+  private void flushMessages() {
+    writer.flushTo(
+        messages ->
+            client.sendMessages(
+                messages,
+                () -> {
+                  client.drainMessages(this::handleFeedback);
+                  getReader().commitConfirmationIfDue();
+                }));
+  }
+
   @Override
   public void beginTransaction(long position, long commitEpochMicros) {
-    filter.beginTransaction(position, commitEpochMicros);
+    getStarted().filter.beginTransaction(position, commitEpochMicros);
   }
 
   @Override
   public void acceptChange(PublishedTable table, RowChange change, long lsn) {
-    filter.writeChange(table, change, lsn);
+    getStarted().filter.writeChange(table, change, lsn);
     if (writer.getSizeBytes() >= FLUSH_BYTES) {
-      writer.flushTo(client::sendMessages);
+      flushMessages();
       pollIfDue();
     } else if (++changeCount % CHANGES_PER_CLOCK_READ == 0) {
       pollIfDue();
@@ -111,23 +164,15 @@ final class ChangeStream implements ChangeListener {
   }
 
   @Override
-  public void commitTransaction(long position) {
-    filter.commitTransaction();
-    getReader().markSent(position);
+  public void acceptPublicationEvent(PublicationEvent event) {
+    getStarted().publications.acceptEvent(event);
   }
 
-  /** The changes that follow were not logged for it, even if it has been created again since. */
   @Override
-  public void acceptRemovedPublication(String name, long position) {
-    if (command.publicationNames().contains(name)) {
-      writer.flushTo(client::sendMessages);
-      throw new SqlException(
-              SqlState.UNDEFINED_OBJECT,
-              "publication \"%s\" does not exist from %s on"
-                  .formatted(name, Lsns.formatEndLsn(position)))
-          .withHint(
-              "Repeat the initial copy, or accept the gap with pg_replication_slot_advance to that LSN.");
-    }
+  public void commitTransaction(long position, Supplier<List<CountedTable>> changedTables) {
+    getStarted().publications.checkTransaction(position, changedTables);
+    getStarted().filter.commitTransaction();
+    getReader().markSent(position);
   }
 
   @Override
@@ -150,7 +195,7 @@ final class ChangeStream implements ChangeListener {
     getReader().maintainSlot();
     boolean shouldPing = nowNanos - contactNanos >= PING_INTERVAL.toNanos();
     if (shouldPing) {
-      // Counting pings, and not time, excludes the time in which a write kept replies unread.
+      // Counting pings, and not time, excludes the time in which a blocked write kept them unsent.
       if (++unansweredPingCount >= ReplicationSlots.CONSUMER_TIMEOUT.dividedBy(PING_INTERVAL)) {
         client.terminateConnection();
         throw new SqlException(
@@ -164,7 +209,7 @@ final class ChangeStream implements ChangeListener {
       announcedPosition = Math.max(announcedPosition, position);
       writer.writeKeepalive(Lsns.getEndLsn(position), shouldPing);
     }
-    writer.flushTo(client::sendMessages);
+    flushMessages();
   }
 
   /**
@@ -173,7 +218,7 @@ final class ChangeStream implements ChangeListener {
    * staged row has the LSN of its chunk, which can precede a commit that was confirmed long ago.
    */
   private long getKeepalivePosition() {
-    return filter.isInTransaction()
+    return getStarted().filter.isInTransaction()
         ? getReader().getFlushedPosition()
         : getReader().getSentPosition();
   }
@@ -194,6 +239,10 @@ final class ChangeStream implements ChangeListener {
   }
 
   private SlotReader getReader() {
-    return Objects.requireNonNull(reader, "the slot is not acquired");
+    return getStarted().reader;
+  }
+
+  private Started getStarted() {
+    return Objects.requireNonNull(started, "the stream has not started");
   }
 }

@@ -4,7 +4,6 @@ import io.turnstile.sql.catalog.Publication;
 import io.turnstile.sql.replication.PublishedTable;
 import io.turnstile.sql.replication.RowChange;
 import io.turnstile.sql.type.SqlType;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -19,25 +18,23 @@ final class PublicationFilter {
   private static final class Relation {
     final PublishedTable table;
     final SqlType[] types;
-    final Set<Publication.Operation> operations = EnumSet.noneOf(Publication.Operation.class);
+    final Set<Publication.Operation> operations;
     boolean isDescribed;
 
-    Relation(PublishedTable table, Set<String> publicationNames) {
+    Relation(PublishedTable table, Set<Publication.Operation> operations) {
       this.table = table;
+      this.operations = operations;
       types =
           table.columns().stream()
               .map(PublishedTable.Column::getLoggedType)
               .toArray(SqlType[]::new);
-      table.publications().stream()
-          .filter(publication -> publicationNames.contains(publication.name()))
-          .forEach(publication -> operations.addAll(publication.operations()));
     }
   }
 
   /** Dropped tables would accumulate. Beyond this, every table is described again. */
   private static final int MAX_RELATION_COUNT = 16_384;
 
-  private final Set<String> publicationNames;
+  private final RequestedPublications publications;
   private final PgOutputWriter writer;
   private final Map<Long, Relation> relationsByOid = new HashMap<>();
   private long position;
@@ -49,14 +46,16 @@ final class PublicationFilter {
    */
   private boolean hasBegun;
 
-  /** A subscriber can truncate a foreign key's tables only together, so one message has all. */
+  /**
+   * A subscriber can truncate a foreign key's tables only together, so a statement is one message.
+   */
   private final Set<Long> truncatedOids = new LinkedHashSet<>();
 
   private int truncateOptions;
   private long truncateLsn;
 
-  PublicationFilter(Set<String> publicationNames, PgOutputWriter writer) {
-    this.publicationNames = publicationNames;
+  PublicationFilter(RequestedPublications publications, PgOutputWriter writer) {
+    this.publications = publications;
     this.writer = writer;
   }
 
@@ -71,8 +70,12 @@ final class PublicationFilter {
   }
 
   void writeChange(PublishedTable table, RowChange change, long lsn) {
+    if ((change.truncateOptions() & RowChange.STARTS_STATEMENT) != 0) {
+      writeTruncation();
+    }
     Relation relation = getRelation(table);
     if (!relation.operations.contains(change.operation())) {
+      publications.checkOmittedChange(table, change.operation());
       return;
     }
     if (!hasBegun) {
@@ -80,9 +83,9 @@ final class PublicationFilter {
       writer.writeBegin(position, commitEpochMicros);
     }
     boolean isTruncation = change.operation() == Publication.Operation.TRUNCATE;
-    if (!isTruncation
-        || change.truncateOptions() != truncateOptions
-        || truncatedOids.contains(table.oid())) {
+    int options = change.truncateOptions() & ~RowChange.STARTS_STATEMENT;
+    // Release 0.4.0 and subscriptions log no statement boundaries.
+    if (!isTruncation || options != truncateOptions || truncatedOids.contains(table.oid())) {
       writeTruncation();
     }
     if (!relation.isDescribed) {
@@ -91,7 +94,7 @@ final class PublicationFilter {
     }
     if (isTruncation) {
       truncatedOids.add(table.oid());
-      truncateOptions = change.truncateOptions();
+      truncateOptions = options;
       truncateLsn = lsn;
     } else {
       writer.writeRowChange(table, relation.types, change, lsn);
@@ -120,7 +123,7 @@ final class PublicationFilter {
       if (relationsByOid.size() >= MAX_RELATION_COUNT) {
         relationsByOid.clear();
       }
-      relation = new Relation(table, publicationNames);
+      relation = new Relation(table, publications.selectOperations(table));
       relationsByOid.put(table.oid(), relation);
     }
     return relation;

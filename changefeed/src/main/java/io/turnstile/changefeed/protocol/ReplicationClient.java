@@ -17,14 +17,21 @@ public interface ReplicationClient {
   /** Sends {@code CopyBothResponse}. */
   void startStream();
 
-  /** Sends bytes of {@code CopyData} messages, and waits while the client is not reading. */
-  void sendMessages(ByteBuffer messages);
+  /**
+   * Sends bytes of {@code CopyData} messages, and waits while the client is not reading. Meanwhile,
+   * and after a failure, it calls {@code onDelay}, which must not throw: a message may be
+   * incomplete.
+   */
+  void sendMessages(ByteBuffer messages, Runnable onDelay);
 
   /**
    * Passes the bodies of the {@code CopyData} messages that have arrived to {@code receiver}.
    * Returns false after {@code CopyDone}, and fails if the connection is ending.
    */
   boolean receiveMessages(Consumer<ByteBuffer> receiver);
+
+  /** Like {@link #receiveMessages}, but leaves it to report a failure or the end of the stream. */
+  void drainMessages(Consumer<ByteBuffer> receiver);
 
   /** Sends {@code CopyDone}. */
   void endStream();

@@ -67,9 +67,8 @@ public final class ReplicationSession {
         client.sendCommandComplete("DROP_REPLICATION_SLOT");
       }
       case ReplicationCommand.StartReplication start -> {
-        slots.requirePublications(start.publicationNames(), context);
         LargeAllocations.runWithAccount(
-            NO_ACCOUNT, () -> new ChangeStream(start, client, context).streamUntilDone(slots));
+            NO_ACCOUNT, () -> new ChangeStream(start, slots, client, context).streamUntilDone());
         client.endStream();
         // PostgreSQL sends both, and its subscriber expects both.
         client.sendCommandComplete("COPY 0");

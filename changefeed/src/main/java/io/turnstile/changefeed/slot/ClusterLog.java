@@ -72,11 +72,14 @@ final class ClusterLog {
     return batches;
   }
 
-  /**
-   * Reads a batch that {@link #readBatches} has returned before, while its last result is in use.
-   */
+  /** Like {@link #readBatchesAhead}, for one batch that has been returned before. */
   Batch readBatchAgain(Cursor cursor) {
-    return readAndReserve(cursor, 1, false).getFirst();
+    return readBatchesAhead(cursor, 1).getFirst();
+  }
+
+  /** Reads log that this node has applied, while the result of {@link #readBatches} is in use. */
+  List<Batch> readBatchesAhead(Cursor cursor, int maxBytes) {
+    return readAndReserve(cursor, maxBytes, false);
   }
 
   /** Declares that no returned batch is in use. */

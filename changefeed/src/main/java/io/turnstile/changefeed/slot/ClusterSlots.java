@@ -12,7 +12,6 @@ import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.InternalTransactions;
-import io.turnstile.sql.catalog.Publications;
 import io.turnstile.sql.replication.Lsns;
 import io.turnstile.sql.replication.PublishedTable;
 import io.turnstile.sql.replication.ReplicationSlots;
@@ -100,14 +99,13 @@ public final class ClusterSlots implements ReplicationSlots {
     return context.await(node.origin().requestReadIndex());
   }
 
-  /** Fails unless each publication exists. */
-  public void requirePublications(Collection<String> names, ExecutionContext context) {
-    InternalTransactions.run(
+  /** Includes every acknowledged commit. */
+  public CatalogPublications readPublications(Collection<String> names, ExecutionContext context) {
+    return InternalTransactions.run(
         node.origin(),
         "",
         context::findInterruption,
-        transaction ->
-            names.stream().map(name -> Publications.getPublication(transaction, name)).toList());
+        transaction -> CatalogPublications.read(transaction, names));
   }
 
   @Override

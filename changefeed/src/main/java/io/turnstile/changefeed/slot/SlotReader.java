@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -139,6 +140,23 @@ public final class SlotReader implements AutoCloseable {
     return !batches.isEmpty();
   }
 
+  /**
+   * Passes the transactions after {@link #getSentPosition} to another listener, through at least
+   * {@code endPosition} unless {@code shouldContinue} ends that. The stream's listener may call
+   * this.
+   */
+  public void readAhead(ChangeListener listener, long endPosition, BooleanSupplier shouldContinue) {
+    var aheadDecoder = new ChangeDecoder(log::readBatchAgain, listener, sentPosition);
+    Cursor aheadCursor = decoder.findOldestChunk().orElse(cursor);
+    while (Math.max(sentPosition, aheadCursor.position().value()) < endPosition
+        && shouldContinue.getAsBoolean()) {
+      for (Batch batch : log.readBatchesAhead(aheadCursor, READ_BYTES)) {
+        aheadDecoder.decodeBatch(batch);
+        aheadCursor = batch.getEndCursor();
+      }
+    }
+  }
+
   /** Returns after {@code timeout}, or earlier once the log has another batch. */
   public void waitForLog(Duration timeout) {
     waitingThread = Thread.currentThread();
@@ -190,8 +208,18 @@ public final class SlotReader implements AutoCloseable {
       probeNanos = nowNanos;
       probe = node.origin().probeCommitPath();
     }
+    commitConfirmationIfDue();
+  }
+
+  /** The part of {@link #maintainSlot} that never fails. */
+  public void commitConfirmationIfDue() {
+    Membership view = node.getMembership();
+    long nowNanos = node.getNowNanos();
     if (confirmation.isDone()
-        && flushedPosition > current.confirmedPosition().value()
+        && RetentionSlot.findSlot(view.slots(), slot.name())
+            .filter(current -> current.ownerEpoch().equals(slot.ownerEpoch()))
+            .filter(current -> flushedPosition > current.confirmedPosition().value())
+            .isPresent()
         && nowNanos - confirmationNanos
             >= CONFIRM_INTERVAL.toNanos() * FeedSlots.listSlots(view).size()) {
       confirmationNanos = nowNanos;

@@ -11,6 +11,7 @@ import io.turnstile.transaction.staging.Stage;
 import io.turnstile.transaction.staging.StageDirectory;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -84,7 +85,15 @@ final class SlotSnapshots {
   }
 
   void waitUntilStagesEnd(Set<Long> stageIds, ExecutionContext context) {
+    long startNanos = node.getNowNanos();
+    Optional<Duration> lockTimeout = context.getLockTimeout();
     for (boolean isOpen = !stageIds.isEmpty(); isOpen; ) {
+      if (lockTimeout.isPresent()
+          && node.getNowNanos() - startNanos > lockTimeout.get().toNanos()) {
+        throw new SqlException(
+                SqlState.LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
+            .withDetail("A new slot waits for the large transactions that write published tables.");
+      }
       Waits.sleep(STAGE_POLL_INTERVAL, context);
       try (ReadView view = acquireCurrentView(context)) {
         isOpen = !Collections.disjoint(stageIds, listChangeStageIds(view));

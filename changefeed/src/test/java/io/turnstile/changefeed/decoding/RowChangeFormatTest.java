@@ -16,6 +16,7 @@ import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.TableReplication;
 import io.turnstile.sql.replication.CountedTable;
 import io.turnstile.sql.replication.Lsns;
+import io.turnstile.sql.replication.PublicationEvent;
 import io.turnstile.sql.replication.PublishedTable;
 import io.turnstile.sql.replication.RowChange;
 import io.turnstile.sql.replication.RowChangeEncoder;
@@ -82,6 +83,19 @@ final class RowChangeFormatTest {
         .usingRecursiveComparison()
         .isEqualTo(
             new RowChange(Operation.UPDATE, new Object[] {1L, null}, new Object[] {2L, "b"}, 0));
+  }
+
+  @Test
+  void encodesAndDecodesPublicationEvent() {
+    var event = new PublicationEvent("p", "q", 18, 3, List.of(17L));
+    RowChanges.Change change = event.encode();
+    assertThat(HEX.formatHex(change.bytes())).isEqualTo("000800080170017112030111");
+    PublishedTable table = PublishedTable.decode(change.table());
+    assertThat(PublicationEvent.isEventTable(table)).isTrue();
+    assertThat(table.publications()).isEmpty();
+    SqlType[] types = {table.columns().getFirst().getLoggedType()};
+    assertThat(PublicationEvent.decode(RowChange.read(new BinaryReader(change.bytes()), types)))
+        .isEqualTo(event);
   }
 
   @Test

@@ -61,7 +61,7 @@ public final class Publications {
     return Catalog.decodeName(Keys.replaceRelationId(key, Catalog.RELATION_ID)).name();
   }
 
-  private static Publication decodePublication(byte[] value) {
+  public static Publication decodePublication(byte[] value) {
     var input = new BinaryReader(value);
     int version = input.readUnsignedByte();
     if (version != FORMAT_VERSION) {

@@ -11,6 +11,7 @@ import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.TableReplication;
 import io.turnstile.sql.parser.QualifiedName;
 import io.turnstile.sql.parser.SchemaStatement;
+import io.turnstile.sql.replication.PublicationEvent;
 import io.turnstile.sql.replication.RowChange;
 import io.turnstile.sql.replication.RowChangeEncoder;
 import io.turnstile.transaction.Transaction;
@@ -35,12 +36,14 @@ final class PublicationChanges {
       case SchemaStatement.AlterPublicationTables alter -> alterTables(alter);
       case SchemaStatement.AlterPublicationOperations alter -> {
         Publication old = Publications.getPublication(transaction, alter.name());
+        logEvent(old, old.name(), old.name());
         replacePublication(
             new Publication(old.name(), old.id(), old.hasAllTables(), alter.operations()));
       }
       case SchemaStatement.RenamePublication rename -> {
         Publication old = Publications.getPublication(transaction, rename.name());
         requireFreeName(rename.newName());
+        logEvent(old, old.name(), rename.newName());
         transaction.delete(Publications.encodeKey(old.name()));
         replacePublication(
             new Publication(rename.newName(), old.id(), old.hasAllTables(), old.operations()));
@@ -89,15 +92,26 @@ final class PublicationChanges {
         table.withReplication(table.replication().withIdentity(set.identity(), set.indexName())));
   }
 
-  void logTruncation(TableDefinition table, SchemaStatement.Truncate truncate) {
-    RowChangeEncoder encoder = RowChangeEncoder.createIfPublished(table);
+  /** Logs the truncation of {@code tables} by one statement. */
+  void logTruncation(List<TableDefinition> tables, SchemaStatement.Truncate truncate) {
     int options =
         (truncate.isCascade() ? RowChange.CASCADE : 0)
             | (truncate.shouldRestartIdentity() ? RowChange.RESTART_IDENTITY : 0);
+    boolean isFirst = true;
+    for (TableDefinition table : tables) {
+      isFirst &= !tryLogTruncation(table, options | (isFirst ? RowChange.STARTS_STATEMENT : 0));
+    }
+  }
+
+  /** Returns false if the table's truncations are not published. */
+  boolean tryLogTruncation(TableDefinition table, int options) {
+    transaction.setChangeCount(transaction.getChangeCount() + 1);
+    RowChangeEncoder encoder = RowChangeEncoder.createIfPublished(table);
     RowChanges.Change change = encoder == null ? null : encoder.encodeTruncation(options);
     if (change != null) {
       transaction.addRowChange(change);
     }
+    return change != null;
   }
 
   private void createPublication(SchemaStatement.CreatePublication create) {
@@ -105,6 +119,7 @@ final class PublicationChanges {
     var publication =
         new Publication(
             create.name(), editor.allocateId(), create.hasAllTables(), create.operations());
+    logEvent(publication, "", create.name());
     Publications.putPublication(transaction, publication);
     (create.hasAllTables() ? catalog.listTables() : getTables(create.tableNames()))
         .forEach(table -> addTable(publication, table));
@@ -155,8 +170,21 @@ final class PublicationChanges {
           isIfExists, SqlState.UNDEFINED_OBJECT, "publication \"" + name + "\" does not exist");
       return;
     }
+    logEvent(publication, name, "");
     transaction.delete(Publications.encodeKey(name));
     listTables(publication).forEach(table -> removeTable(publication, table));
+  }
+
+  /** Precedes every write of a publication's key, which a reader would otherwise interpret. */
+  private void logEvent(Publication publication, String oldName, String newName) {
+    List<Long> relationIds =
+        oldName.isEmpty() || oldName.equals(newName)
+            ? List.of()
+            : listTables(publication).map(table -> table.getPrimaryIndex().relationId()).toList();
+    transaction.addRowChange(
+        new PublicationEvent(
+                oldName, newName, publication.id(), transaction.getChangeCount(), relationIds)
+            .encode());
   }
 
   private void requireFreeName(String name) {

@@ -62,7 +62,9 @@ public final class SchemaChanges {
 
   /** Empties a subscription's table, whatever refers to it. */
   public static void truncateReplica(TableDefinition table, SchemaEditor editor) {
-    new TableChanges(editor).truncateTable(table, new Truncate(List.of(), false, false));
+    new TableChanges(editor).truncateTable(table);
+    // Without STARTS_STATEMENT, a stream joins the tables of the source's statement again.
+    var _ = new PublicationChanges(editor).tryLogTruncation(table, 0);
   }
 
   /** Precedes each schema change. */

@@ -363,7 +363,9 @@ public final class SchemaEditor {
             storedTable.indexes().stream()
                 .map(IndexDefinition::relationId)
                 .collect(Collectors.toSet())));
+    long changeCount = transaction.getChangeCount();
     visitRowsWithoutLocks(storedTable, writtenTable, planner, visitor);
+    transaction.setChangeCount(changeCount);
   }
 
   /** For a transaction that only reads, and therefore cannot conflict. */

@@ -247,8 +247,10 @@ final class TableChanges {
                 .map(name -> editor.getNames().getTable(name).fullName())
                 .distinct()
                 .toList());
+    List<TableDefinition> tables = new ArrayList<>();
     for (int i = 0; i < names.size(); i++) {
       TableDefinition table = catalog.getTable(names.get(i));
+      tables.add(table);
       editor.getChecker().require(Requirement.of(Securable.of(table), Privilege.TRUNCATE));
       editor.requireNoPendingChecksOfWrites(table.fullName());
       for (ObjectName referencingName : table.referencingTableNames()) {
@@ -264,7 +266,7 @@ final class TableChanges {
         }
       }
       TableReplication.requireWritable(table);
-      truncateTable(table, truncate);
+      truncateTable(table);
       if (truncate.shouldRestartIdentity()) {
         table
             .columns()
@@ -275,13 +277,14 @@ final class TableChanges {
                         .forEach(new SequenceChanges(editor)::restartSequence));
       }
     }
+    new PublicationChanges(editor).logTruncation(tables, truncate);
   }
 
-  void truncateTable(TableDefinition table, Truncate truncate) {
+  /** The caller logs the truncation. */
+  void truncateTable(TableDefinition table) {
     // New relation IDs make every concurrent user of the table conflict on its definition.
     editor.deleteAllRows(table);
     editor.assignNewRelationIds(table);
-    new PublicationChanges(editor).logTruncation(table, truncate);
   }
 
   void dropTables(List<ObjectName> names, boolean isCascade) {

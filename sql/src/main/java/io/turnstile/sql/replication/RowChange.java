@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param oldRow the replica identity before a deletion, before an update that changes it, or before
  *     any update under {@code REPLICA IDENTITY FULL}. The other columns are null.
- * @param truncateOptions {@link #CASCADE} and {@link #RESTART_IDENTITY}
+ * @param truncateOptions {@link #CASCADE}, {@link #RESTART_IDENTITY} and {@link #STARTS_STATEMENT}
  */
 public record RowChange(
     Publication.Operation operation,
@@ -26,6 +26,9 @@ public record RowChange(
   // The values of pgoutput.
   public static final int CASCADE = 1;
   public static final int RESTART_IDENTITY = 2;
+
+  /** Marks the first logged table of a {@code TRUNCATE}. Release 0.4.0 ignores and omits it. */
+  public static final int STARTS_STATEMENT = 16;
 
   private static final int HAS_OLD_ROW = 4;
   private static final int HAS_NEW_ROW = 8;
@@ -40,7 +43,7 @@ public record RowChange(
         operation,
         (flags & HAS_OLD_ROW) == 0 ? null : readRow(input, types),
         (flags & HAS_NEW_ROW) == 0 ? null : readRow(input, types),
-        flags & (CASCADE | RESTART_IDENTITY));
+        flags & (CASCADE | RESTART_IDENTITY | STARTS_STATEMENT));
   }
 
   byte[] encode() {

@@ -6,6 +6,8 @@ import static io.turnstile.sql.type.SqlType.OID;
 import static io.turnstile.sql.type.SqlType.PG_LSN;
 import static io.turnstile.sql.type.SqlType.TEXT;
 
+import io.turnstile.sql.SqlException;
+import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Publications;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.TableReplication;
@@ -94,21 +96,32 @@ public final class ReplicationFunctions {
     }
   }
 
+  /** A new slot waits for the end of every such transaction. */
+  private static void requireNoStagedRowChanges(SystemCatalog catalog) {
+    if (catalog.getFrame().getTransaction().hasStagedRowChanges()) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "cannot create logical replication slot in transaction that has performed writes");
+    }
+  }
+
   private static void addSlotFunctions() {
     for (List<SqlType> parameters : List.of(List.of(NAME, NAME), List.of(NAME, NAME, BOOL))) {
       CatalogFunctions.add(
           CREATE_SLOT,
           parameters,
           createResultType("lsn"),
-          (catalog, arguments) ->
-              createResult(
-                  arguments,
-                  getSlots(catalog)
-                      .createSlot(
-                          arguments.getText(0),
-                          arguments.getText(1),
-                          arguments.isTrue(2),
-                          catalog.getContext())));
+          (catalog, arguments) -> {
+            requireNoStagedRowChanges(catalog);
+            return createResult(
+                arguments,
+                getSlots(catalog)
+                    .createSlot(
+                        arguments.getText(0),
+                        arguments.getText(1),
+                        arguments.isTrue(2),
+                        catalog.getContext()));
+          });
     }
     CatalogFunctions.add(
         ADVANCE_SLOT,

@@ -175,6 +175,21 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public void setChangeCount(long changeCount) {
+    writes.getRowCounts().setChangeCount(changeCount);
+  }
+
+  @Override
+  public long getChangeCount() {
+    return writes.getRowCounts().getChangeCount();
+  }
+
+  @Override
+  public boolean hasStagedRowChanges() {
+    return writes.hasStagedRowChanges();
+  }
+
+  @Override
   public CompletableFuture<Void> stageWritesIfNeeded() {
     if (!writes.shouldStageStatement(memory)) {
       return DONE;

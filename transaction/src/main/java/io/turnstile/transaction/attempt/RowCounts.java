@@ -24,6 +24,7 @@ final class RowCounts {
   private final Map<RowChanges.Table, TableCounts> countsByTable = new LinkedHashMap<>();
   private final List<SavedCounts> savedCounts = new ArrayList<>();
   private long savepointCount;
+  private long changeCount;
 
   void addChange(RowChanges.Table table, RowChanges.CountKind kind) {
     TableCounts entry = countsByTable.computeIfAbsent(table, _ -> new TableCounts());
@@ -32,6 +33,16 @@ final class RowCounts {
       savedCounts.add(new SavedCounts(entry, entry.counts.clone()));
     }
     entry.counts[kind.ordinal()]++;
+    changeCount += kind == RowChanges.CountKind.CLEAR ? 0 : 1;
+  }
+
+  void setChangeCount(long value) {
+    changeCount = value;
+  }
+
+  /** No rollback lowers the result. */
+  long getChangeCount() {
+    return changeCount;
   }
 
   /** Returns the argument of {@link #rollbackTo}. {@code isOnly} if no earlier one is live. */

@@ -139,6 +139,10 @@ final class WriteSet implements AutoCloseable {
     return !stageWriters.isEmpty();
   }
 
+  boolean hasStagedRowChanges() {
+    return stageWriters.stream().anyMatch(StageWriter::hasRowChanges);
+  }
+
   /** Makes later stages in these relations discard the stages of others that they overlap. */
   void setLockedRelationIds(Set<Long> relationIds) {
     lockedRelationIds = relationIds;

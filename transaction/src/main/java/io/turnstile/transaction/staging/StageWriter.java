@@ -102,6 +102,10 @@ public final class StageWriter implements AutoCloseable {
         .handleAsync(this::finishFlush, services.context().workers());
   }
 
+  public synchronized boolean hasRowChanges() {
+    return rowChanges != null;
+  }
+
   /** Makes the commit include the flushed row changes. The last flush has finished. */
   public synchronized void addRowChangesTo(RowChanges.Builder commitBlock) {
     if (rowChanges != null) {

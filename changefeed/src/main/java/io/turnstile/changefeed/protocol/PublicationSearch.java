@@ -1,0 +1,93 @@
+package io.turnstile.changefeed.protocol;
+
+import io.turnstile.changefeed.decoding.ChangeListener;
+import io.turnstile.sql.catalog.Publication;
+import io.turnstile.sql.replication.PublicationEvent;
+import io.turnstile.sql.replication.PublishedTable;
+import io.turnstile.sql.replication.RowChange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds what a publication's name denotes at a position, from the first later entry of the log that
+ * has the name. Not thread-safe.
+ */
+final class PublicationSearch implements ChangeListener {
+  /** What a name denotes. */
+  enum State {
+    /** A publication has the name. */
+    NAMED,
+    /** The publication that has the name in the catalog exists, but is yet to be renamed. */
+    FORMER_NAME,
+    MISSING
+  }
+
+  private final String name;
+
+  /** The publication with that name in the catalog, where the search ends. */
+  private final @Nullable Publication latest;
+
+  private @Nullable State state;
+  private long position;
+  private long creationPosition;
+  private boolean hasSeenFormerName;
+
+  PublicationSearch(String name, @Nullable Publication latest) {
+    this.name = name;
+    this.latest = latest;
+  }
+
+  boolean isFinished() {
+    return state != null;
+  }
+
+  /** Requires that the search is finished, or has reached the catalog's position. */
+  State getState() {
+    return state != null ? state : latest != null ? State.NAMED : State.MISSING;
+  }
+
+  /** Returns the position of the commit that ends {@link State#MISSING}. */
+  long getCreationPosition() {
+    return creationPosition;
+  }
+
+  @Override
+  public void beginTransaction(long commitPosition, long commitEpochMicros) {
+    position = commitPosition;
+  }
+
+  @Override
+  public void acceptChange(PublishedTable table, RowChange change, long lsn) {
+    for (Publication publication : table.publications()) {
+      if (state == null && publication.name().equals(name)) {
+        state = State.NAMED;
+      }
+      hasSeenFormerName |= isLatest(publication.id());
+    }
+  }
+
+  @Override
+  public void acceptPublicationEvent(PublicationEvent event) {
+    if (state != null) {
+      return;
+    }
+    boolean isLatest = isLatest(event.publicationId());
+    // A rename that release 0.4.0 has logged looks like a creation.
+    if (isLatest && event.isCreation() && !hasSeenFormerName && creationPosition == 0) {
+      creationPosition = position;
+    }
+    if (event.oldName().equals(name)) {
+      state = State.NAMED;
+    } else if (event.newName().equals(name)) {
+      creationPosition = isLatest ? creationPosition : position;
+      state = creationPosition == 0 ? State.FORMER_NAME : State.MISSING;
+    }
+  }
+
+  /** The stream itself fails at that commit. */
+  @Override
+  public void acceptMissingChunks(long commitPosition, long missingChunkCount) {}
+
+  private boolean isLatest(long publicationId) {
+    return latest != null && latest.id() == publicationId;
+  }
+}
