@@ -20,7 +20,7 @@ public record TermHistory(List<Entry> entries) {
    * @param nonce distinguishes two histories in which the same term began at the same position
    */
   public record Entry(long term, LogPosition position, long nonce) {
-    boolean isRecovery() {
+    public boolean isRecovery() {
       return term % Terms.RECOVERY_GAP == 0;
     }
   }

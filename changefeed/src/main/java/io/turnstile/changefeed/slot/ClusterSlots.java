@@ -6,6 +6,7 @@ import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Membership;
 import io.turnstile.log.RetentionSlot;
+import io.turnstile.log.TermHistory;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.sequencer.SlotChange;
 import io.turnstile.sql.ExecutionContext;
@@ -263,7 +264,7 @@ public final class ClusterSlots implements ReplicationSlots {
       if (unused.usage.getLogStatus(previous, unused.view) == LogStatus.LOST) {
         throw FeedSlots.createPurgedError(request.slotName());
       }
-      requireOwnPosition(request.startPosition(), context);
+      requireOwnPosition(request.startPosition(), unused.view, context);
       UUID epoch = UUID.randomUUID();
       RetentionSlot owned = previous.withOwnerEpoch(epoch);
       // Other nodes find the reader as soon as the slot has its epoch.
@@ -289,23 +290,34 @@ public final class ClusterSlots implements ReplicationSlots {
     }
   }
 
-  /** Fails unless {@code startPosition} is zero, which states none, or is in this cluster's log. */
-  private void requireOwnPosition(long startPosition, ExecutionContext context) {
+  /**
+   * Fails unless {@code startPosition} is zero, which states none, or is in the present history.
+   */
+  private void requireOwnPosition(long startPosition, Membership view, ExecutionContext context) {
     long endPosition = readCurrentPosition(context);
-    // Only a restored cluster gets that far: any other needs 7 years at 40,000 txn/s.
-    long restoredPosition = Cursor.createRestored(getClusterId()).position().value();
-    boolean isBeforeRestore =
-        startPosition != 0 && startPosition < restoredPosition && restoredPosition <= endPosition;
-    if (isBeforeRestore || startPosition > endPosition) {
+    boolean isBefore = startPosition != 0 && startPosition < getFirstPosition(view, endPosition);
+    if (isBefore || startPosition > endPosition) {
       throw new SqlException(
               SqlState.INVALID_PARAMETER_VALUE,
-              "requested starting point %s is %s of the log"
+              "requested starting point %s is %s"
                   .formatted(
                       Lsns.formatEndLsn(startPosition),
-                      isBeforeRestore ? "before the beginning" : "beyond the end"))
+                      isBefore
+                          ? "before the last restore or forced recovery"
+                          : "beyond the end of the log"))
           .withHint(
-              "The consumer has stored an LSN of another cluster, such as the one that this cluster was restored from. Repeat its initial copy.");
+              "The consumer has stored an LSN of another cluster, or of a slot that is lost. Repeat its initial copy.");
     }
+  }
+
+  /** Returns the earliest position at which a slot that is not lost can have begun. */
+  private static long getFirstPosition(Membership view, long endPosition) {
+    // Only a restored cluster gets that far: any other needs 7 years at 40,000 txn/s.
+    long restoredPosition = Cursor.createRestored(view.clusterId()).position().value();
+    return view.history().entries().stream()
+        .filter(TermHistory.Entry::isRecovery)
+        .mapToLong(recovery -> recovery.position().value() + 1)
+        .reduce(restoredPosition <= endPosition ? restoredPosition : 0, (_, later) -> later);
   }
 
   private record UnusedSlot(RetentionSlot slot, Membership view, SlotUsage usage) {}
