@@ -62,6 +62,8 @@ These are the numbers of failing seeds in `bin/simulate 0 2500 DEFECT`. Any chan
 | `recovery_gate` | No commit is lost, and no term has two leaders | Five fixed voters; one restored disk with two elections, or two with one election, also among four voters |
 | `voter_mark` | The same, with marks, clean stops and confirmed disks | Three fixed voters and two elections; one voter restarts twice, with or without a reboot and an image; or all lose power |
 | `recovery_gate_liveness` | A full restart ends in an election | Five voters, of which one dies at any time |
+| `rollback_evidence` | No poll opens below a commit that an answering node or the marks show, and a faulty minority delays none | Three to five voters, one replica, one entry, one poll |
+| `recovery_claim` | At most one concurrent `recover` succeeds, and without a restart exactly one | Three sources, each of which can restart at any step |
 | `read_index_tree` | A [relayed read index](../docs/replication.md#read-indexes) covers every earlier commit, and no parent stalls its child | Three levels, two reads, one commit; timeouts at any moment, and a parent that stops |
 | `follower_read_index`, `follower_read_voters` | So does one from a majority's logs | Three voters, two elections, two disks that can be restored, once in all; or four nodes and three changes of voters |
 | `join_handoff` | A joiner that serves has every transaction exactly once | Four transactions in any key order, two shards, purges, one crash |

@@ -249,6 +249,35 @@ final class RecoveryGateTest {
     assertThat(cluster.hasCommitted(cluster.waitForLeader(), end)).isTrue();
   }
 
+  /** The old voters' uncommitted entries reach beyond the commit of a later term. */
+  @Test
+  void waitsWhenAReplicaHasCommittedInALaterTermAtAnEarlierPosition() {
+    var cluster = new TestCluster(1, 3);
+    cluster.joinerNodeIds.add(4);
+    TestNode replica = cluster.getNode(cluster.addNode("a"));
+    cluster.waitForConvergence();
+    TestNode deposed = cluster.waitForLeader();
+    List<Integer> followerIds = cluster.getFollowerIds();
+    cluster.isolate(List.of(deposed.nodeId));
+    var _ = deposed.proposeValues(100, 10);
+    deposed.log.sync();
+    List<Runnable> restoreTasks = Stream.of(1, 2, 3).map(cluster::backUpDisk).toList();
+    TestNode leader = cluster.waitForLeader(followerIds);
+    Cursor end = cluster.tryCommitValue(leader, 100, OBSERVATION_TIME).orElseThrow();
+    cluster.waitUntil("the tail", () -> cluster.hasCommitted(replica, end));
+    cluster.isTailEnabled = false;
+    List.of(1, 2, 3).forEach(cluster::stopNode);
+    restoreTasks.forEach(Runnable::run);
+    cluster.heal();
+
+    List.of(1, 2, 3).forEach(cluster::startNode);
+    cluster.simulation.runFor(OBSERVATION_TIME);
+
+    assertThat(cluster.getNode(deposed.nodeId).log.getState().last().position())
+        .isGreaterThan(end.position());
+    assertThat(cluster.findLeader(cluster.getNodeIds())).isEmpty();
+  }
+
   /** The purged voter's answers keep the leader in office, but no fence can commit with it. */
   @Test
   void opensByAPollWhileTheLeaderCannotCommit() {
@@ -264,6 +293,27 @@ final class RecoveryGateTest {
     cluster.stopNode(followerIds.getLast());
     cluster.startNode(followerIds.getLast());
     cluster.commitValue(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void gatedVoterThatAloneCannotReachTheLeaderRaisesNoTerm(boolean hasLoad) {
+    var cluster = new TestCluster(1, 5);
+    TestNode leader = cluster.waitForLeader();
+    long term = leader.leaderTerm;
+    int gatedId = cluster.getFollowerIds().getFirst();
+    List<Integer> cutLink = List.of(leader.nodeId, gatedId);
+    cluster.requestFilter =
+        (from, to, _) -> from != to && cutLink.contains(from) && cutLink.contains(to);
+    cluster.startLoad(Duration.ofMillis(20), 1, () -> hasLoad);
+    cluster.stopNode(gatedId);
+    cluster.startNode(gatedId);
+
+    cluster.simulation.runFor(OBSERVATION_TIME);
+
+    assertThat(leader.leaderTerm).isEqualTo(term);
+    cluster.stopNode(leader.nodeId);
+    cluster.waitUntil("the open gate", () -> cluster.getNode(gatedId).getWaitReason().isEmpty());
   }
 
   /** A node that is about to copy its data again forgets its log without a restart. */

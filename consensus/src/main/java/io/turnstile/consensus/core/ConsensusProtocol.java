@@ -212,6 +212,9 @@ public final class ConsensusProtocol {
    * @param isLeaderStalled whether it leads, but has long been unable to commit
    * @param canCampaign whether neither the recovery gate nor its disk restricts it
    * @param isCurrent see {@link RaftNode#isCurrent}
+   * @param forgottenEntry the entry that its {@link VoterMark} shows as synced, if it is not
+   *     current and its log ends before that entry
+   * @param hasLeaderContact whether it follows a leader that hears a majority
    */
   public record RaftState(
       long term,
@@ -223,7 +226,9 @@ public final class ConsensusProtocol {
       boolean isLeader,
       boolean isLeaderStalled,
       boolean canCampaign,
-      boolean isCurrent) {
+      boolean isCurrent,
+      Optional<EntryId> forgottenEntry,
+      boolean hasLeaderContact) {
     /** Returns the history of the log's last batch. */
     public long getRecoveryCount() {
       return Terms.getRecoveryCount(lastEntry.term());
@@ -236,9 +241,14 @@ public final class ConsensusProtocol {
    * @param viewTerm the term of its membership view
    * @param viewPosition the position of its membership view
    * @param state empty if it has no change log
+   * @param recoveryClaims the forced recoveries that it is about to request or to write
    */
   public record PollResponse(
-      int nodeId, long viewTerm, LogPosition viewPosition, Optional<RaftState> state) {
+      int nodeId,
+      long viewTerm,
+      LogPosition viewPosition,
+      Optional<RaftState> state,
+      List<RecoveryClaim> recoveryClaims) {
     /** Returns the newest history of which the node has a view or a batch. */
     public long getKnownRecoveryCount() {
       return Math.max(
@@ -260,6 +270,11 @@ public final class ConsensusProtocol {
           .orElse(position);
     }
   }
+
+  /**
+   * Identifies a forced recovery that makes {@code sourceNodeId} the only voter in {@code term}.
+   */
+  public record RecoveryClaim(long term, int sourceNodeId) {}
 
   /** Asks which shards a node could serve or supply after a forced recovery. */
   public record ShardsRequest(int targetNodeId) implements Request {}
@@ -330,8 +345,16 @@ public final class ConsensusProtocol {
   /** {@code refusal} is the evidence against the operator's word. */
   public record ConfirmResponse(Optional<String> refusal) {}
 
-  /** Makes the target the only voter in {@code term}, with its log through {@code keptPosition}. */
+  /**
+   * Makes the target the only voter in {@code term}, with its log through {@code keptPosition}.
+   *
+   * @param plannedResponses the poll on which the plan rests; empty from release 0.4.0
+   */
   public record RecoverRequest(
-      int targetNodeId, long term, LogPosition keptPosition, Membership membership)
+      int targetNodeId,
+      long term,
+      LogPosition keptPosition,
+      Membership membership,
+      List<PollResponse> plannedResponses)
       implements Request {}
 }

@@ -43,6 +43,7 @@ public final class RaftNode {
   private final DiskMonitor diskMonitor = new DiskMonitor(this);
   private final LeaderMonitor leaderMonitor;
   private final MarkRecorder markRecorder;
+  private final Optional<VoterMark> markAtStart;
   private final StopTokens stopTokens = new StopTokens();
   private volatile Vote vote;
   private RecoveryGate gate = new RecoveryGate();
@@ -76,6 +77,7 @@ public final class RaftNode {
     this.nodeId = nodeId;
     this.vote = vote;
     markRecorder = new MarkRecorder(markStore, markStore.readExactMark());
+    markAtStart = markStore.readLowerBound();
     this.log = log;
     this.io = io;
     this.tuning = tuning;
@@ -120,6 +122,11 @@ public final class RaftNode {
   /** Returns whether this node is known to remember every term and entry that it has promised. */
   public boolean isCurrent() {
     return isCurrent(EntryId.getLast(checkLog()));
+  }
+
+  /** Returns the mark that the start has found, exact or not. */
+  public Optional<VoterMark> findMarkAtStart() {
+    return markAtStart;
   }
 
   public StopTokens getStopTokens() {
@@ -279,7 +286,11 @@ public final class RaftNode {
                 leader != null && (leader.isStalled() || !leader.isMajoritySilent()),
                 leader != null && leader.isStalled(),
                 gate.allowsCandidate(lastEntry) && findDiskProblem().isEmpty(),
-                isCurrent(lastEntry)))
+                isCurrent(lastEntry),
+                markAtStart
+                    .map(VoterMark::syncedEntry)
+                    .filter(entry -> lastEntry.isBefore(entry) && !gate.isCurrent(lastEntry)),
+                leader == null && !leaderMonitor.hasLostLeader()))
         : Optional.empty();
   }
 

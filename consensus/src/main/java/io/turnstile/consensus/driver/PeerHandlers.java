@@ -10,12 +10,12 @@ import io.turnstile.consensus.core.ConsensusProtocol.Request;
 import io.turnstile.consensus.core.ConsensusProtocol.TermResponse;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.core.RaftNode;
-import io.turnstile.consensus.core.VoterMark;
 import io.turnstile.consensus.recovery.DiskConfirmation;
 import io.turnstile.consensus.recovery.ForcedRecovery;
 import io.turnstile.consensus.recovery.InDoubtProtocol;
 import io.turnstile.consensus.recovery.LogVerifier;
 import io.turnstile.consensus.recovery.MarkVerifier;
+import io.turnstile.consensus.recovery.RecoveryClaims;
 import io.turnstile.consensus.recovery.StopDeposit;
 import io.turnstile.consensus.recovery.SuffixFetcher;
 import io.turnstile.consensus.recovery.SuffixReader;
@@ -31,6 +31,7 @@ import io.turnstile.transport.RpcMethod.Empty;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Serves the peers' requests to one {@link RaftNode}, and holds back each response until the vote
@@ -42,6 +43,7 @@ final class PeerHandlers {
   private final EventLoop loop;
   private final MembershipView membershipView;
   private final RaftNode node;
+  private final RecoveryClaims recoveryClaims;
   private final ConsensusLog log;
 
   PeerHandlers(
@@ -49,19 +51,20 @@ final class PeerHandlers {
       Network network,
       EventLoop loop,
       MembershipView membershipView,
-      RaftNode node) {
+      RaftNode node,
+      RecoveryClaims recoveryClaims) {
     this.environment = environment;
     this.network = network;
     this.loop = loop;
     this.membershipView = membershipView;
     this.node = node;
+    this.recoveryClaims = recoveryClaims;
     log = node.getLog();
   }
 
-  /** {@code lowerBound} is as in {@link DiskConfirmation#handleRequest}. */
-  void registerHandlers(Optional<VoterMark> lowerBound) {
+  void registerHandlers() {
     registerRaftHandlers();
-    registerEvidenceHandlers(lowerBound);
+    registerEvidenceHandlers();
   }
 
   private void registerRaftHandlers() {
@@ -119,7 +122,8 @@ final class PeerHandlers {
                   node.getNodeId(),
                   view.map(Membership::term).orElse(0L),
                   view.map(Membership::position).orElse(LogPosition.ZERO),
-                  node.handlePoll(request.minimumTerm())));
+                  node.handlePoll(request.minimumTerm()),
+                  recoveryClaims.listClaims()));
         });
     registerHandler(
         ConsensusProtocol.FENCE,
@@ -135,7 +139,7 @@ final class PeerHandlers {
     registerHandler(ConsensusProtocol.RECOVER, this::handleRecover);
   }
 
-  private void registerEvidenceHandlers(Optional<VoterMark> lowerBound) {
+  private void registerEvidenceHandlers() {
     registerHandler(
         ConsensusProtocol.VERIFY_MARK,
         request ->
@@ -146,7 +150,7 @@ final class PeerHandlers {
         request -> CompletableFuture.completedFuture(StopDeposit.handleRequest(node, request)));
     registerHandler(
         ConsensusProtocol.CONFIRM_DISK,
-        _ -> CompletableFuture.completedFuture(DiskConfirmation.handleRequest(node, lowerBound)));
+        _ -> CompletableFuture.completedFuture(DiskConfirmation.handleRequest(node)));
   }
 
   /** Registers a handler whose result completes on the event loop. */
@@ -163,23 +167,27 @@ final class PeerHandlers {
                     "targetNodeId=%d reached nodeId=%d"
                         .formatted(request.targetNodeId(), node.getNodeId())));
           }
-          try {
-            return handler
-                .apply(request)
-                .thenCompose(
-                    response ->
-                        method.equals(ConsensusProtocol.POLL)
-                                || method.equals(ConsensusProtocol.FETCH)
-                            ? delayUnlessVoteIsUnwritable(response)
-                            : delayUntilVoteIsSaved(response));
-          } catch (RefusedException e) {
-            return CompletableFuture.failedFuture(e);
-          } catch (RuntimeException e) {
-            // The network would only report it to the caller, and leave the core half updated.
-            environment.halt("consensus failed in method=" + method.name(), e);
-            throw e;
-          }
+          return runHandler(method, () -> handler.apply(request))
+              .thenCompose(
+                  response ->
+                      method.equals(ConsensusProtocol.POLL)
+                              || method.equals(ConsensusProtocol.FETCH)
+                          ? delayUnlessVoteIsUnwritable(response)
+                          : delayUntilVoteIsSaved(response));
         });
+  }
+
+  private <T> CompletableFuture<T> runHandler(
+      RpcMethod<?, ?> method, Supplier<CompletableFuture<T>> handler) {
+    try {
+      return handler.get();
+    } catch (RefusedException e) {
+      return CompletableFuture.failedFuture(e);
+    } catch (RuntimeException e) {
+      // The network would only report it to the caller, and leave the core half updated.
+      environment.halt("consensus failed in method=" + method.name(), e);
+      throw e;
+    }
   }
 
   private <T> CompletableFuture<T> delayUntilVoteIsSaved(T response) {
@@ -201,15 +209,22 @@ final class PeerHandlers {
   }
 
   private CompletableFuture<Empty> handleRecover(RecoverRequest request) {
-    Optional<String> diskProblem = node.findDiskProblem();
-    if (diskProblem.isPresent()) {
-      throw new RefusedException(diskProblem.get());
-    }
-    var result = new CompletableFuture<Empty>();
-    LogPosition end = ForcedRecovery.becomeOnlyVoter(node, request);
-    node.getIo().flushLog();
-    completeWhenCommitted(end, result);
-    return result;
+    return recoveryClaims
+        .runExclusively(
+            request,
+            () ->
+                runHandler(
+                    ConsensusProtocol.RECOVER,
+                    () ->
+                        CompletableFuture.completedFuture(
+                            ForcedRecovery.becomeOnlyVoter(node, request))))
+        .thenCompose(
+            end -> {
+              var result = new CompletableFuture<Empty>();
+              node.getIo().flushLog();
+              completeWhenCommitted(end, result);
+              return result;
+            });
   }
 
   /** Until its first commit, a restart of the new only voter looks like that of an old image. */

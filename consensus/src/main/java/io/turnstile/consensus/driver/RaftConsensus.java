@@ -18,6 +18,7 @@ import io.turnstile.consensus.recovery.ForcedRecovery;
 import io.turnstile.consensus.recovery.GateOpener;
 import io.turnstile.consensus.recovery.InDoubtAction;
 import io.turnstile.consensus.recovery.MarkVerifier;
+import io.turnstile.consensus.recovery.RecoveryClaims;
 import io.turnstile.consensus.recovery.RecoveryPlan;
 import io.turnstile.consensus.recovery.StopDeposit;
 import io.turnstile.consensus.voters.LatencyProber;
@@ -66,7 +67,11 @@ public final class RaftConsensus implements Consensus {
   private static final Duration MEMBER_DISCOVERY_TIME = Duration.ofSeconds(4);
 
   /** The parts that exist once the node has an ID. */
-  private record Parts(RaftNode node, GateOpener gateOpener, Optional<MarkVerifier> markVerifier) {}
+  private record Parts(
+      RaftNode node,
+      GateOpener gateOpener,
+      Optional<MarkVerifier> markVerifier,
+      RecoveryClaims recoveryClaims) {}
 
   private final Environment environment;
   private final Network network;
@@ -187,12 +192,13 @@ public final class RaftConsensus implements Consensus {
             node,
             new GateOpener(node, membershipView, requiredPosition),
             lastMark.map(
-                mark -> new MarkVerifier(node, membershipView, mark, exactMark.isPresent())));
+                mark -> new MarkVerifier(node, membershipView, mark, exactMark.isPresent())),
+            new RecoveryClaims(io, loop));
     publishStatus(started);
     startNanos = environment.getClock().getMonotonicNanos();
     parts = started;
-    new PeerHandlers(environment, network, loop, membershipView, node)
-        .registerHandlers(markStore.readLowerBound());
+    new PeerHandlers(environment, network, loop, membershipView, node, started.recoveryClaims())
+        .registerHandlers();
     network.register(
         ConsensusProtocol.PING,
         Runnable::run,
@@ -315,6 +321,7 @@ public final class RaftConsensus implements Consensus {
         view ->
             ForcedRecovery.executeRecovery(
                 getParts().node(),
+                getParts().recoveryClaims(),
                 view,
                 expectedKeptPosition,
                 inDoubtAction,

@@ -4,11 +4,9 @@ import io.turnstile.consensus.Consensus.RefusedException;
 import io.turnstile.consensus.core.ConsensusProtocol;
 import io.turnstile.consensus.core.ConsensusProtocol.ConfirmRequest;
 import io.turnstile.consensus.core.ConsensusProtocol.ConfirmResponse;
-import io.turnstile.consensus.core.ConsensusProtocol.PollResponse;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.core.Quorums;
 import io.turnstile.consensus.core.RaftNode;
-import io.turnstile.consensus.core.VoterMark;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogState;
 import io.turnstile.log.Membership;
@@ -38,36 +36,26 @@ public final class DiskConfirmation {
    * with {@link RefusedException} if no confirmation could open the gates.
    */
   public static CompletableFuture<List<Integer>> confirmDisks(RaftNode node, Membership view) {
-    var responses = new CompletableFuture<List<PollResponse>>();
-    PollResult.pollPeers(
-        node.getIo(),
-        view.members().stream().map(Voter::of).toList(),
-        0,
-        _ -> ConsensusTuning.RPC,
-        responses::complete);
-    return responses.thenCompose(
-        received -> {
-          PollResult result =
-              PollResult.summarize(received)
-                  .orElseThrow(() -> createRefusal("no log that answers names the voters"));
-          if (result.states().values().stream()
-              .anyMatch(state -> state.isLeader() && !state.isLeaderStalled())) {
-            return CompletableFuture.completedFuture(List.of());
-          }
-          Optional<String> deficiency = result.findDeficiencyAfterConfirmation(_ -> true);
-          if (deficiency.isPresent()) {
-            throw createRefusal(deficiency.get());
-          }
-          return sendConfirmations(node, result);
-        });
+    return PollResult.pollMembers(node.getIo(), view)
+        .thenCompose(
+            received -> {
+              PollResult result =
+                  PollResult.summarize(received)
+                      .orElseThrow(() -> createRefusal("no log that answers names the voters"));
+              if (result.states().values().stream()
+                  .anyMatch(state -> state.isLeader() && !state.isLeaderStalled())) {
+                return CompletableFuture.completedFuture(List.of());
+              }
+              Optional<String> deficiency = result.findDeficiencyAfterConfirmation(_ -> true);
+              if (deficiency.isPresent()) {
+                throw createRefusal(deficiency.get());
+              }
+              return sendConfirmations(node, result);
+            });
   }
 
-  /**
-   * Takes the operator's word for this node, unless evidence contradicts it.
-   *
-   * @param lowerBound the mark that the start has found, exact or not
-   */
-  public static ConfirmResponse handleRequest(RaftNode node, Optional<VoterMark> lowerBound) {
+  /** Takes the operator's word for this node, unless evidence contradicts it. */
+  public static ConfirmResponse handleRequest(RaftNode node) {
     LogState log = node.checkLog();
     if (node.isCurrent()) {
       return new ConfirmResponse(Optional.empty());
@@ -76,7 +64,7 @@ public final class DiskConfirmation {
       return new ConfirmResponse(Optional.of("has discarded its log"));
     }
     Optional<LogPosition> missingPosition =
-        lowerBound.flatMap(mark -> mark.findMissingPosition(log));
+        node.findMarkAtStart().flatMap(mark -> mark.findMissingPosition(log));
     if (missingPosition.isPresent()) {
       return new ConfirmResponse(
           Optional.of(

@@ -5,7 +5,6 @@ import io.turnstile.consensus.core.ConsensusProtocol;
 import io.turnstile.consensus.core.ConsensusProtocol.PollResponse;
 import io.turnstile.consensus.core.ConsensusProtocol.RaftState;
 import io.turnstile.consensus.core.ConsensusProtocol.RecoverRequest;
-import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.core.EntryId;
 import io.turnstile.consensus.core.RaftNode;
 import io.turnstile.log.Batch;
@@ -41,7 +40,7 @@ public final class ForcedRecovery {
   /** Bounds the heap that a node needs to encode or apply one batch of padding. */
   private static final int MAX_PADDING_RECORD_COUNT = 1 << 16;
 
-  private record Decision(RecoveryPlan plan, long highestKnownTerm) {}
+  private record Decision(RecoveryPlan plan, long highestKnownTerm, List<PollResponse> responses) {}
 
   /** A responder that has a log, and the shards that this log continues. */
   record Source(int nodeId, RaftState state, List<Integer> shardIndexes) {}
@@ -59,10 +58,11 @@ public final class ForcedRecovery {
 
   /**
    * Plans again, and recovers unless the plan keeps another position than the accepted one, or has
-   * transactions in doubt and {@code inDoubtAction} is empty.
+   * transactions in doubt and {@code inDoubtAction} is empty, or another recovery precedes it.
    */
   public static CompletableFuture<RecoveryPlan> executeRecovery(
       RaftNode node,
+      RecoveryClaims claims,
       Membership membership,
       long expectedKeptPosition,
       Optional<InDoubtAction> inDoubtAction,
@@ -88,18 +88,29 @@ public final class ForcedRecovery {
               long term =
                   Terms.chooseRecoveryTerm(
                       decision.highestKnownTerm(), clock.getEpochMicros(), plan.sourceNodeId());
-              var result = new CompletableFuture<RecoveryPlan>();
-              node.getIo()
-                  .send(
-                      Voter.of(membership.findMember(plan.sourceNodeId()).orElseThrow()),
-                      ConsensusProtocol.RECOVER,
-                      new RecoverRequest(
-                          plan.sourceNodeId(), term, new LogPosition(keptPosition), membership),
-                      TIMEOUT,
-                      _ -> result.complete(plan),
-                      result::completeExceptionally);
-              return result;
+              var request =
+                  new RecoverRequest(
+                      plan.sourceNodeId(),
+                      term,
+                      new LogPosition(keptPosition),
+                      membership,
+                      decision.responses());
+              return claims.runExclusively(request, () -> sendRequest(node, request, plan));
             });
+  }
+
+  private static CompletableFuture<RecoveryPlan> sendRequest(
+      RaftNode node, RecoverRequest request, RecoveryPlan plan) {
+    var result = new CompletableFuture<RecoveryPlan>();
+    node.getIo()
+        .send(
+            Voter.of(request.membership().findMember(request.targetNodeId()).orElseThrow()),
+            ConsensusProtocol.RECOVER,
+            request,
+            TIMEOUT,
+            _ -> result.complete(plan),
+            result::completeExceptionally);
+    return result;
   }
 
   /**
@@ -108,6 +119,10 @@ public final class ForcedRecovery {
    * back, so earlier batches pad the log to its position.
    */
   public static LogPosition becomeOnlyVoter(RaftNode node, RecoverRequest request) {
+    Optional<String> diskProblem = node.findDiskProblem();
+    if (diskProblem.isPresent()) {
+      throw new RefusedException(diskProblem.get());
+    }
     LogState state = node.checkLog();
     List<Batch> keptSuffix =
         SuffixReader.readBatches(node.getLog(), state).stream()
@@ -191,25 +206,20 @@ public final class ForcedRecovery {
 
   private static CompletableFuture<Decision> makeDecision(
       RaftNode node, Membership membership, boolean shouldVerifyTables) {
-    var responses = new CompletableFuture<List<PollResponse>>();
-    PollResult.pollPeers(
-        node.getIo(),
-        membership.members().stream().map(Voter::of).toList(),
-        0,
-        _ -> ConsensusTuning.RPC,
-        responses::complete);
-    return responses.thenCompose(
-        received -> {
-          PollResult.summarize(received).ifPresent(ForcedRecovery::checkQuorumIsLost);
-          List<CompletableFuture<Source>> sources =
-              received.stream()
-                  .filter(response -> response.state().isPresent())
-                  .map(response -> fetchSource(node, membership, response))
-                  .toList();
-          return Futures.collectAll(sources)
-              .thenCompose(
-                  all -> chooseCheckedSource(node, membership, received, all, shouldVerifyTables));
-        });
+    return PollResult.pollMembers(node.getIo(), membership)
+        .thenCompose(
+            received -> {
+              PollResult.summarize(received).ifPresent(ForcedRecovery::checkQuorumIsLost);
+              List<CompletableFuture<Source>> sources =
+                  received.stream()
+                      .filter(response -> response.state().isPresent())
+                      .map(response -> fetchSource(node, membership, response))
+                      .toList();
+              return Futures.collectAll(sources)
+                  .thenCompose(
+                      all ->
+                          chooseCheckedSource(node, membership, received, all, shouldVerifyTables));
+            });
   }
 
   /**
@@ -233,7 +243,8 @@ public final class ForcedRecovery {
                     ? new InDoubtCheck(node.getIo(), membership, responses)
                         .findTransactions(decision.plan(), replayCheck.getAppliedPosition().value())
                         .thenApply(decision.plan()::withInDoubtTransactions)
-                        .thenApply(plan -> new Decision(plan, decision.highestKnownTerm()))
+                        .thenApply(
+                            plan -> new Decision(plan, decision.highestKnownTerm(), responses))
                     : describeAlternative(
                             node,
                             membership,
@@ -398,7 +409,7 @@ public final class ForcedRecovery {
             history != newestHistory,
             /* inDoubtTransactions= */ List.of());
     long maxTerm = sources.stream().mapToLong(other -> other.state().term()).max().orElseThrow();
-    return new Decision(plan, Math.max(viewTerm, maxTerm));
+    return new Decision(plan, Math.max(viewTerm, maxTerm), responses);
   }
 
   /** Returns the logs that continue a copy of every shard, in the newest history that has one. */
@@ -423,7 +434,7 @@ public final class ForcedRecovery {
         .count();
   }
 
-  private static void checkQuorumIsLost(PollResult result) {
+  static void checkQuorumIsLost(PollResult result) {
     String prefix = "nothing to recover: nodeIds=" + result.states().keySet();
     if (result.states().values().stream().anyMatch(RaftState::isLeaderStalled)) {
       return;

@@ -52,6 +52,12 @@ public final class GateOpener {
   /** Whether a responder to the last poll did not know its last change to be committed. */
   private boolean isChangeUnconfirmed;
 
+  /**
+   * Whether the last poll found neither a leader nor a current voter in every majority. The voters
+   * can then all be old, and only a replica can know.
+   */
+  private boolean canAllVotersBeOld;
+
   /** Whether the last request was for a fence, so that the next is a poll. */
   private boolean hasRequestedFence;
 
@@ -60,6 +66,11 @@ public final class GateOpener {
    * opened.
    */
   private LogPosition requiredPosition;
+
+  /** The highest commit that any poll has found in the history {@link #polledRecoveryCount}. */
+  private LogPosition polledPosition = LogPosition.ZERO;
+
+  private long polledRecoveryCount;
 
   /** Whether the last poll found a leader that cannot commit, and so cannot commit a fence. */
   private boolean isLeaderStalled;
@@ -108,10 +119,10 @@ public final class GateOpener {
     // A candidate can have a configuration that no other log has.
     Set<Integer> otherNodeIds = new HashSet<>(node.getElection().getRecentCandidateIds());
     otherNodeIds.addAll(List.of(leaderNodeId, node.getNodeId()));
-    // An only voter has no other voter's log to compare with. And any replica can know that a
-    // change of voters is committed.
+    // Any replica can know of a later commit, or that a change of voters is committed. A silent one
+    // delays a poll by the RPC timeout, so a cluster that needs neither polls only its voters.
     boolean shouldPollReplicas =
-        node.getLog().getState().voters().size() == 1 || isChangeUnconfirmed;
+        node.getLog().getState().voters().size() == 1 || isChangeUnconfirmed || canAllVotersBeOld;
     for (Member member :
         membershipView.getMembership().map(Membership::members).orElse(List.of())) {
       if (shouldPollReplicas || member.isVoter() || otherNodeIds.contains(member.nodeId())) {
@@ -133,7 +144,7 @@ public final class GateOpener {
           peers.values(),
           0,
           _ -> ConsensusTuning.RPC,
-          responses -> handleFirstPoll(peers, responses));
+          responses -> handleFirstPoll(peers, shouldPollReplicas, responses));
     }
   }
 
@@ -166,7 +177,9 @@ public final class GateOpener {
                         nextPollTick, node.getTick() + ConsensusTuning.toTicks(POLL_INTERVAL)));
   }
 
-  private void handleFirstPoll(Map<Integer, Voter> peers, List<PollResponse> responses) {
+  private void handleFirstPoll(
+      Map<Integer, Voter> peers, boolean hasPolledReplicas, List<PollResponse> responses) {
+    boolean hasCommitAdvanced = recordCommittedPosition(responses);
     Optional<PollResult> result = PollResult.summarize(responses);
     reportedVoters = result.map(PollResult::listPossibleVoters).orElse(List.of());
     if (result.isEmpty() && !responses.isEmpty()) {
@@ -177,7 +190,18 @@ public final class GateOpener {
     isChangeUnconfirmed = states.stream().anyMatch(state -> !state.previousVoters().isEmpty());
     List<RaftState> leaders = states.stream().filter(RaftState::isLeader).toList();
     isLeaderStalled = !leaders.isEmpty() && leaders.stream().allMatch(RaftState::isLeaderStalled);
-    if (!leaders.isEmpty() && !isLeaderStalled) {
+    // A leader that this node alone cannot reach works, unless its followers await a commit.
+    boolean hasLeader =
+        leaders.isEmpty()
+            ? states.stream().anyMatch(RaftState::hasLeaderContact)
+                && (hasCommitAdvanced
+                    || result.filter(PollResult::isMostAdvancedEntryCommitted).isPresent())
+            : !isLeaderStalled;
+    canAllVotersBeOld =
+        !hasLeader
+            && node.getGate().needsPoll(EntryId.getLast(node.checkLog()))
+            && result.filter(PollResult::hasCurrentQuorum).isEmpty();
+    if (hasLeader) {
       restartTimers();
       if (!hasWorkingLeader()) {
         waitReason =
@@ -195,7 +219,9 @@ public final class GateOpener {
             this::scheduleNextPoll);
         return;
       }
-      if (isSufficient(result.get()) && isRaiseDue(result.get())) {
+      if (isSufficient(result.get())
+          && (hasPolledReplicas || !canAllVotersBeOld)
+          && isRaiseDue(result.get())) {
         // Without any one responder, the second poll could reach another conclusion than the first.
         peers.keySet().retainAll(responses.stream().map(PollResponse::nodeId).toList());
         reportedVoters.forEach(voter -> peers.putIfAbsent(voter.nodeId(), voter));
@@ -204,6 +230,21 @@ public final class GateOpener {
       }
     }
     scheduleNextPoll();
+  }
+
+  /** Remembers a commit although its only holder stops. Returns whether the commit is new. */
+  private boolean recordCommittedPosition(List<PollResponse> responses) {
+    if (responses.isEmpty()) {
+      return false;
+    }
+    long recoveryCount = Math.max(polledRecoveryCount, PollResult.findNewestHistory(responses));
+    LogPosition position = PollResult.findCommittedPosition(responses, recoveryCount);
+    boolean isNew = recoveryCount > polledRecoveryCount || position.isAfter(polledPosition);
+    if (isNew) {
+      polledRecoveryCount = recoveryCount;
+      polledPosition = position;
+    }
+    return isNew;
   }
 
   private boolean isSufficient(PollResult result) {
@@ -217,10 +258,12 @@ public final class GateOpener {
                   : "; restart the missing voters, or run `turnstile recover` if they are lost");
       return false;
     }
-    if (result.getMostAdvancedEntry().position().isBefore(requiredPosition)) {
+    LogPosition knownPosition =
+        polledPosition.isAfter(requiredPosition) ? polledPosition : requiredPosition;
+    if (result.getMostAdvancedEntry().position().isBefore(knownPosition)) {
       waitReason =
-          "a replica had committed position=%s when this node started; start that replica, or restart this node if the replica is lost"
-              .formatted(requiredPosition);
+          "a replica had committed position=%s, and no longer answers; start that replica, or restart this node if the replica is lost"
+              .formatted(knownPosition);
       return false;
     }
     Duration gracePeriod = node.getTuning().pollGracePeriod();
@@ -261,6 +304,7 @@ public final class GateOpener {
                 ? ConsensusTuning.RPC.plus(node.getTuning().pollGracePeriod())
                 : ConsensusTuning.RPC,
         responses -> {
+          var _ = recordCommittedPosition(responses);
           Optional<PollResult> result = PollResult.summarize(responses);
           if (result.isPresent()
               && result.get().voters().equals(firstResult.voters())

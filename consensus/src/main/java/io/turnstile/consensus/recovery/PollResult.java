@@ -4,10 +4,12 @@ import io.turnstile.consensus.core.ConsensusProtocol;
 import io.turnstile.consensus.core.ConsensusProtocol.PollRequest;
 import io.turnstile.consensus.core.ConsensusProtocol.PollResponse;
 import io.turnstile.consensus.core.ConsensusProtocol.RaftState;
+import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.consensus.core.EntryId;
 import io.turnstile.consensus.core.Quorums;
 import io.turnstile.consensus.core.RaftIo;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.Membership;
 import io.turnstile.log.Voter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,9 +21,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -34,13 +38,27 @@ import java.util.stream.Stream;
  * @param hasUnrestrictedMajority whether some responder can be elected without the opening of a
  *     gate
  * @param committedPosition the highest position that any responder knows to be committed
+ * @param committedEntry the latest entry that ends a responder's log and is known to be committed
  */
 record PollResult(
     List<Voter> voters,
     List<Voter> previousVoters,
     Map<Integer, RaftState> states,
     boolean hasUnrestrictedMajority,
-    LogPosition committedPosition) {
+    LogPosition committedPosition,
+    Optional<EntryId> committedEntry) {
+  /** Polls all members without raising a term. Completes on the core's thread. */
+  static CompletableFuture<List<PollResponse>> pollMembers(RaftIo io, Membership view) {
+    var responses = new CompletableFuture<List<PollResponse>>();
+    pollPeers(
+        io,
+        view.members().stream().map(Voter::of).toList(),
+        0,
+        _ -> ConsensusTuning.RPC,
+        responses::complete);
+    return responses;
+  }
+
   /** Polls {@code peers}, at least one, and passes on the responses that arrive in time. */
   static void pollPeers(
       RaftIo io,
@@ -90,6 +108,11 @@ record PollResult(
     List<Voter> previousVoters = mostAdvanced.get().previousVoters();
     boolean hasUnrestrictedMajority =
         states.keySet().stream().anyMatch(nodeId -> canWin(nodeId, states));
+    Optional<EntryId> committedEntry =
+        states.values().stream()
+            .filter(state -> state.committedPosition().equals(state.lastEntry().position()))
+            .map(RaftState::lastEntry)
+            .max(Comparator.naturalOrder());
     states
         .keySet()
         .removeIf(
@@ -97,7 +120,13 @@ record PollResult(
                 !Quorums.contains(voters, nodeId) && !Quorums.contains(previousVoters, nodeId));
     LogPosition committedPosition = findCommittedPosition(responses, findNewestHistory(responses));
     return Optional.of(
-        new PollResult(voters, previousVoters, states, hasUnrestrictedMajority, committedPosition));
+        new PollResult(
+            voters,
+            previousVoters,
+            states,
+            hasUnrestrictedMajority,
+            committedPosition,
+            committedEntry));
   }
 
   /** Returns the highest recovery count. Commits of an earlier history may have been discarded. */
@@ -128,6 +157,10 @@ record PollResult(
 
   EntryId getMostAdvancedEntry() {
     return Collections.max(states.values().stream().map(RaftState::lastEntry).toList());
+  }
+
+  boolean isMostAdvancedEntryCommitted() {
+    return !getMostAdvancedEntry().position().isAfter(committedPosition);
   }
 
   Voter getMostAdvancedVoter() {
@@ -173,13 +206,53 @@ record PollResult(
           "no answer with a log from nodeIds=%s of voters=%s"
               .formatted(getMissingNodeIds(), Quorums.getNodeIds(listPossibleVoters())));
     }
-    LogPosition endPosition = getMostAdvancedEntry().position();
+    EntryId floor = getMostAdvancedEntry();
+    LogPosition endPosition = floor.position();
     if (endPosition.isBefore(committedPosition)) {
       return Optional.of(
           "the most advanced voter's log ends at position=%s, before committedPosition=%s"
               .formatted(endPosition, committedPosition));
     }
-    return Optional.empty();
+    return committedEntry
+        .filter(floor::isBefore)
+        .map(
+            entry ->
+                "the most advanced voter's log ends at entry=%s, before committedEntry=%s"
+                    .formatted(floor, entry))
+        .or(() -> describeForgottenEntries(voters, floor))
+        .or(() -> describeForgottenEntries(previousVoters, floor));
+  }
+
+  /**
+   * An entry after {@code floor} can be committed if the voters that have forgotten one, and those
+   * that are silent, are a majority. One or two voters compare their marks at their start, where
+   * {@code node confirm-move} can accept the loss. See models/rollback_evidence.pml.
+   */
+  private Optional<String> describeForgottenEntries(List<Voter> configuration, EntryId floor) {
+    List<Integer> oldNodeIds =
+        Quorums.getNodeIds(configuration).stream()
+            .filter(
+                nodeId ->
+                    Optional.ofNullable(states.get(nodeId))
+                        .flatMap(RaftState::forgottenEntry)
+                        .filter(floor::isBefore)
+                        .isPresent())
+            .toList();
+    if (configuration.size() <= 2
+        || oldNodeIds.isEmpty()
+        || !Quorums.hasMajority(
+            configuration, nodeId -> oldNodeIds.contains(nodeId) || !states.containsKey(nodeId))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        oldNodeIds.stream()
+            .map("nodeId=%d has an old or damaged disk"::formatted)
+            .collect(
+                Collectors.joining(
+                    ", ",
+                    "",
+                    ": it had stored entries after position=%s, where the most advanced voter's log ends"
+                        .formatted(floor.position()))));
   }
 
   /** Every majority must have two responders, of which one may be old, or one that is current. */

@@ -50,7 +50,7 @@ final class PollResultTest {
 
   @Test
   void waitsWhenAnyNodeKnowsOfALaterCommit() {
-    var withoutLog = new PollResponse(9, 2, new LogPosition(11), Optional.empty());
+    var withoutLog = new PollResponse(9, 2, new LogPosition(11), Optional.empty(), List.of());
     assertThat(findDeficiency(createResponse(1, 10, 1))).isEmpty();
     for (PollResponse replica : List.of(withoutLog, createResponse(9, 11, 1))) {
       assertThat(findDeficiency(createResponse(1, 10, 1), replica))
@@ -100,8 +100,10 @@ final class PollResultTest {
             false,
             false,
             canCampaign,
-            canCampaign);
-    return new PollResponse(nodeId, 2, LogPosition.ZERO, Optional.of(state));
+            canCampaign,
+            Optional.empty(),
+            false);
+    return new PollResponse(nodeId, 2, LogPosition.ZERO, Optional.of(state), List.of());
   }
 
   private static List<Voter> createVoters(int voterCount) {
@@ -125,9 +127,11 @@ final class PollResultTest {
             false,
             false,
             false,
+            false,
+            Optional.empty(),
             false);
-    var survivor = new PollResponse(1, term, end, Optional.of(state));
-    var replica = new PollResponse(9, term, end, createResponse(9, 300, 3).state());
+    var survivor = new PollResponse(1, term, end, Optional.of(state), List.of());
+    var replica = new PollResponse(9, term, end, createResponse(9, 300, 3).state(), List.of());
 
     assertThat(findDeficiency(survivor, replica)).isEmpty();
   }

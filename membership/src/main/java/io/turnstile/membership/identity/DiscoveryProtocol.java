@@ -28,6 +28,8 @@ final class DiscoveryProtocol {
    *     cluster through a copy's stored view
    * @param callingNodeIds the members whose pings the process receives now
    * @param hasPingTimeoutElapsed whether it has run long enough for that list to be complete
+   * @param seedProcessIds the processes that it has found at its {@code --join} addresses while it
+   *     waits, whether or not it is a candidate
    */
   record Description(
       long processId,
@@ -37,7 +39,8 @@ final class DiscoveryProtocol {
       Optional<Candidacy> candidacy,
       Optional<NodeIdAssignment> assignment,
       List<Integer> callingNodeIds,
-      boolean hasPingTimeoutElapsed) {}
+      boolean hasPingTimeoutElapsed,
+      List<Long> seedProcessIds) {}
 
   /**
    * The process may create a cluster.

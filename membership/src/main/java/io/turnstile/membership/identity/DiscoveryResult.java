@@ -88,6 +88,13 @@ final class DiscoveryResult {
     return seeds.stream().allMatch(this::isOwnProcess);
   }
 
+  /** Returns whether this process is among its own seeds, or among those of one of its seeds. */
+  boolean isNamedAsSeed() {
+    return seeds.stream().anyMatch(this::isOwnProcess)
+        || listSeedPeers().stream()
+            .anyMatch(seed -> seed.description().seedProcessIds().contains(processId));
+  }
+
   boolean isOwnProcess(Address address) {
     return getResult(address) instanceof Result.Answered(Response response)
         && response.description().processId() == processId;

@@ -329,7 +329,8 @@ public final class IdentityResolver {
             .filter(_ -> createPolicy().isCandidate()),
         assignment,
         identity.map(Identity::clusterId).map(liveness::listCallingNodeIds).orElse(List.of()),
-        hasPingTimeoutElapsed);
+        hasPingTimeoutElapsed,
+        seedProcessIds);
   }
 
   private StartPolicy createPolicy() {

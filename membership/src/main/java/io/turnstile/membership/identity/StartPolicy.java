@@ -231,7 +231,21 @@ record StartPolicy(
                                     reason ->
                                         "--join " + seed.address() + " reports that " + reason))
                     .findFirst())
+        .or(() -> isEmpty ? describeUnnamedCandidate(discovered) : Optional.empty())
         .map(reason -> "--bootstrap creates no cluster, because " + reason);
+  }
+
+  /**
+   * Candidates defer only to their seeds, so two that no seed names would not find each other. Nor
+   * would a seed ever join their clusters.
+   */
+  private Optional<String> describeUnnamedCandidate(DiscoveryResult discovered) {
+    return discovered.hasNoOtherSeed() || discovered.isNamedAsSeed()
+        ? Optional.empty()
+        : Optional.of(
+            "neither this node's --join nor that of a node in it names this node, "
+                + ownAddress
+                + ". Give --bootstrap to a node that --join names, or add this node to --join on all nodes");
   }
 
   /**

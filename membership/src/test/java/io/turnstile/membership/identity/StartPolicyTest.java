@@ -27,6 +27,8 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Process {@code n} runs at host {@code n}. The process under test has the directory of node 1. */
 class StartPolicyTest {
@@ -111,7 +113,8 @@ class StartPolicyTest {
                 Optional.empty(),
                 Optional.empty(),
                 List.of(),
-                true),
+                true,
+                List.of()),
             new CallbackResult.Answered(1));
     var resume = new Decision.Resume(view, 0, LogPosition.ZERO);
     for (Result third : List.of(NO_ANSWER, laterCopy)) {
@@ -163,9 +166,13 @@ class StartPolicyTest {
             refusal -> assertThat(refusal.toString()).contains("another clusterId"));
   }
 
-  /** Each candidate queries its peers at random times, and reads the others' latest seed lists. */
-  @Test
-  void candidatesWithOneJoinListCreateExactlyOneCluster() {
+  /**
+   * Each node queries its peers at random times, and reads the others' latest seed lists. A cluster
+   * is created if the list names a candidate.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void candidatesWithOneJoinListCreateAtMostOneCluster(boolean areAllNodesCandidates) {
     for (int seed = 0; seed < 500; seed++) {
       var random = new Random(seed);
       int nodeCount = 2 + random.nextInt(6);
@@ -176,6 +183,11 @@ class StartPolicyTest {
               .boxed()
               .toList();
       boolean omitsOwnAddress = random.nextBoolean();
+      List<Integer> candidates =
+          IntStream.range(0, nodeCount)
+              .filter(_ -> areAllNodesCandidates || random.nextBoolean())
+              .boxed()
+              .toList();
       List<List<Long>> seenProcessIds =
           new ArrayList<>(Stream.generate(List::<Long>of).limit(nodeCount).toList());
       List<Integer> creators = new ArrayList<>();
@@ -196,10 +208,11 @@ class StartPolicyTest {
                       Optional.empty(),
                       HistoryPosition.ZERO,
                       Optional.empty(),
-                      Optional.of(candidacy),
+                      Optional.of(candidacy).filter(_ -> candidates.contains(other)),
                       Optional.empty(),
                       List.of(),
-                      true),
+                      true,
+                      seenProcessIds.get(other)),
                   new CallbackResult.Answered(host)));
         }
         var policy =
@@ -207,7 +220,7 @@ class StartPolicyTest {
                 getAddress(host),
                 new TestMachine(""),
                 Optional.empty(),
-                true,
+                candidates.contains(host),
                 Optional.empty(),
                 Optional.empty(),
                 createLog(false),
@@ -220,7 +233,10 @@ class StartPolicyTest {
         }
         seenProcessIds.set(host, seeds.stream().map(Integer::longValue).toList());
       }
-      assertThat(creators).as("seed=%d", seed).hasSize(1).isSubsetOf(list);
+      assertThat(creators)
+          .as("seed=%d", seed)
+          .hasSize(candidates.stream().anyMatch(list::contains) ? 1 : 0)
+          .isSubsetOf(list);
     }
   }
 
@@ -263,7 +279,8 @@ class StartPolicyTest {
         Optional.empty(),
         Optional.empty(),
         List.of(),
-        true);
+        true,
+        List.of());
   }
 
   private static Decision decideStart(
@@ -300,7 +317,8 @@ class StartPolicyTest {
             Optional.empty(),
             Optional.empty(),
             List.of(),
-            true);
+            true,
+            List.of());
     discovered.setResult(
         getAddress(host), new Result.Answered(new Response(self, Optional.empty())));
     results.forEach((other, result) -> discovered.setResult(getAddress(other), result));
@@ -334,7 +352,8 @@ class StartPolicyTest {
             Optional.empty(),
             Optional.of(assignment),
             List.of(),
-            true),
+            true,
+            List.of()),
         callback);
   }
 
