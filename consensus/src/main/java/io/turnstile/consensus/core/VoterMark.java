@@ -30,9 +30,13 @@ public record VoterMark(Vote vote, EntryId floor, EntryId syncedEntry, Optional<
     return !EntryId.getLast(log).isBefore(syncedEntry);
   }
 
-  /** Returns the position of {@link #syncedEntry} if {@code log} ends before it. */
+  /**
+   * Returns the position of {@link #syncedEntry} if {@code log} ends before it. A log that ends in
+   * a later term has all commits of that entry's term, even if it is shorter.
+   */
   public Optional<LogPosition> findMissingPosition(LogState log) {
-    return Optional.of(syncedEntry.position()).filter(log.last().position()::isBefore);
+    return Optional.of(syncedEntry.position())
+        .filter(position -> log.last().position().isBefore(position) && !isReachedBy(log));
   }
 
   /** Returns the later of the floor and the synced entry. */
