@@ -498,6 +498,18 @@ final class PublisherTest {
   }
 
   @Test
+  void readerKeepsTheSnapshotWhoseLsnItHasGot() throws Exception {
+    Connection reader = beginTransaction("SELECT pg_current_wal_lsn()");
+    execute("INSERT INTO t VALUES (1); CREATE TABLE u (id int)");
+    Queries.execute(reader, "SELECT pg_advisory_xact_lock(1); SAVEPOINT s");
+    assertFails(() -> query(reader, "SELECT id FROM u"), "42P01");
+    Queries.execute(reader, "ROLLBACK TO s");
+    assertThat(query(reader, "SELECT id FROM t")).isEmpty();
+    Queries.execute(reader, "INSERT INTO t VALUES (2)");
+    assertFails(reader::commit, "40001");
+  }
+
+  @Test
   void confirmationNeitherMovesBackNorPassesWhatWasSent() throws Exception {
     FeedClient feed = publishAndStream();
     execute("INSERT INTO t VALUES (1)");

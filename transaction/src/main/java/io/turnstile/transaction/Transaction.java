@@ -98,6 +98,15 @@ public interface Transaction
   /** Like {@link #ensureStrictSnapshot}, but includes every commit that precedes this call. */
   CompletableFuture<Void> moveToCurrentSnapshot();
 
+  /** Declares that a client relies on the position of the present snapshot, which is strict. */
+  void retainSnapshot();
+
+  /**
+   * Returns whether {@link #retainSnapshot} was called, and no write or lock needs a later
+   * snapshot. {@link #hasChangedReads} is then false.
+   */
+  boolean isSnapshotRetained();
+
   /**
    * Returns whether a commit that precedes this call has changed a read made since {@code
    * savepoint}, or any read of {@code relationId}; {@link #restartFrom} then includes that commit.

@@ -72,7 +72,10 @@ final class StatementStepRunner {
       if (locks.getGrantCount() > grantCount
           && !(isLastStatement && block.getStatus() == TransactionStatus.IMPLICIT)) {
         block.materializePortals();
-        context.await(block.getReadTransaction().moveToCurrentSnapshot().thenApply(_ -> true));
+        Transaction transaction = block.getReadTransaction();
+        if (!transaction.isSnapshotRetained()) {
+          context.await(transaction.moveToCurrentSnapshot().thenApply(_ -> true));
+        }
       }
       releaseUnusedAdvisoryLocks(isLastStatement);
     } catch (RuntimeException e) {

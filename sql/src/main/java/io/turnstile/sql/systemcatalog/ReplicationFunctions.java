@@ -82,7 +82,11 @@ public final class ReplicationFunctions {
           name,
           List.of(),
           PG_LSN,
-          (catalog, _) -> Optional.of(ReplicationRows.toLsnValue(readPosition(catalog))));
+          (catalog, _) -> {
+            long position = readPosition(catalog);
+            catalog.getFrame().getTransaction().retainSnapshot();
+            return Optional.of(ReplicationRows.toLsnValue(position));
+          });
     }
     // A transaction has no ID before its commit, where a feed gives it its position.
     CatalogFunctions.add(

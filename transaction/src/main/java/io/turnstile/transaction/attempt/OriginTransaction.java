@@ -45,6 +45,7 @@ public final class OriginTransaction implements Transaction {
   private final AttemptLifecycle lifecycle;
   private final Attempt attempt;
   private final SnapshotRefresher refresher;
+  private boolean shouldRetainSnapshot;
   private final AttemptLocks locks;
   private final AttemptCommitter committer;
   private final AttemptReader reader;
@@ -411,8 +412,18 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public void retainSnapshot() {
+    shouldRetainSnapshot = true;
+  }
+
+  @Override
+  public boolean isSnapshotRetained() {
+    return shouldRetainSnapshot && !hasWritesOrLocks();
+  }
+
+  @Override
   public CompletableFuture<Boolean> hasChangedReads(Savepoint savepoint, long relationId) {
-    if (freshness instanceof Freshness.Fixed) {
+    if (freshness instanceof Freshness.Fixed || isSnapshotRetained()) {
       return CompletableFuture.completedFuture(false);
     }
     return runWhileActive(
