@@ -16,6 +16,7 @@ import io.turnstile.log.Membership;
 import io.turnstile.log.SegmentedChangeLog;
 import io.turnstile.membership.JoinConfiguration;
 import io.turnstile.membership.JoinDependencies;
+import io.turnstile.membership.identity.FormerNodeIds;
 import io.turnstile.membership.identity.OfflineIdentity;
 import io.turnstile.membership.liveness.LivenessMonitor;
 import io.turnstile.replication.MembershipView;
@@ -48,6 +49,7 @@ import io.turnstile.transport.TrafficClass;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
@@ -77,6 +79,7 @@ public final class NodeCore {
   private final Sequencer sequencer;
   private final SequencerClient sequencerClient;
   private final Origin origin;
+  private final FormerNodeIds formerNodeIds;
   private final LivenessMonitor liveness;
   private final RetentionService retention;
   private final NodeLifecycle lifecycle;
@@ -96,6 +99,7 @@ public final class NodeCore {
       Configuration configuration,
       LongConsumer onCommitLatency) {
     Path directory = configuration.join().dataDirectory();
+    formerNodeIds = new FormerNodeIds(environment.getDisk(), directory);
     VersionGate versionGate = environment.getVersionGate();
     OfflineIdentity.checkVersion(environment.getDisk(), directory, versionGate.getRelease());
     versionGate.attachMarker(new VersionMarker(environment.getDisk(), directory));
@@ -261,6 +265,12 @@ public final class NodeCore {
     return sequencerClient;
   }
 
+  /** Follows a comparison of all of this node's rows. Blocks. */
+  public void clearFormerNodeIds() {
+    formerNodeIds.clearIds();
+    origin.setFormerNodeIds(Set.of());
+  }
+
   public Origin getOrigin() {
     return origin;
   }
@@ -364,6 +374,7 @@ public final class NodeCore {
 
     @Override
     public void onStarted(NodeStart start) {
+      origin.setFormerNodeIds(formerNodeIds.readIds());
       origin.start(start);
     }
 

@@ -236,6 +236,28 @@ final class VerifySimulationTest {
     assertThat(canOpenSnapshot(wrong)).isTrue();
   }
 
+  @Test
+  void copyOfAnUncomparedDirectoryRefusesReadsUntilItIsCompared() {
+    commitValue(createKey(1), RIGHT_VALUE);
+    SimulatedNode wrong = nodes.getLast();
+    alterRows(wrong, List.of(createKey(1)), WRONG_VALUE);
+    int formerNodeId = wrong.getHeldNodeId();
+    wrong.killProcess();
+    commitMutation(Disputes.NONE.withUncomparedNodeIds(List.of(formerNodeId)).toMutation());
+
+    cluster.addCopy(wrong, /* isMemoryClone= */ false);
+    SimulatedNode copy = cluster.getNodes().getLast();
+    copy.setContentsAltered(true);
+    copy.markFaulted();
+    waitUntil(copy::isServing);
+    assertThat(copy.getHeldNodeId()).isNotEqualTo(formerNodeId);
+    nodes = List.of(nodes.getFirst(), nodes.get(1), copy);
+    assertThat(readEverywhere(createKey(1))).containsExactly(RIGHT, RIGHT, "NOT_SERVING");
+
+    startService(copy);
+    waitUntil(() -> readEverywhere(createKey(1)).stream().allMatch(RIGHT::equals));
+  }
+
   private boolean canOpenSnapshot(SimulatedNode source) {
     SimulatedNode client = nodes.getFirst();
     return simulation.await(

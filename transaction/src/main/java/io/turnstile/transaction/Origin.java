@@ -35,10 +35,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -81,6 +83,7 @@ public final class Origin implements TransactionManager {
   private final AtomicLong lastHybridMicros = new AtomicLong();
   private final Map<Long, OriginTransaction> openTransactions = new ConcurrentHashMap<>();
   private final Map<Long, RemoteTransaction> startingRetries = new ConcurrentHashMap<>();
+  private volatile Set<Integer> formerNodeIds = Set.of();
   private volatile @Nullable OriginServices services;
   private volatile @Nullable ReadIndex lastReadIndex;
   private volatile Runnable congestionListener = () -> {};
@@ -138,6 +141,21 @@ public final class Origin implements TransactionManager {
     digestSeed = environment.getRandom().nextLong();
   }
 
+  /**
+   * Makes the node refuse reads while {@code verify} lists one of {@code nodeIds} as uncompared.
+   */
+  public void setFormerNodeIds(Set<Integer> nodeIds) {
+    formerNodeIds = nodeIds;
+  }
+
+  public Set<Integer> getFormerNodeIds() {
+    return formerNodeIds;
+  }
+
+  private IntPredicate createOwnIdTest(Stage.Owner owner) {
+    return nodeId -> nodeId == owner.nodeId() || formerNodeIds.contains(nodeId);
+  }
+
   /** Connects to the sequencer as this incarnation. Called once, before the gate opens. */
   public void start(SequencerClient.NodeStart nodeStart) {
     var owner = new Stage.Owner(nodeStart.nodeId(), nodeStart.incarnation());
@@ -148,7 +166,7 @@ public final class Origin implements TransactionManager {
         client,
         new SnapshotProvider(
             gate,
-            owner.nodeId(),
+            createOwnIdTest(owner),
             Terms.getRecoveryCount(term),
             CompletableFuture.completedFuture(null)),
         owner);
@@ -360,7 +378,7 @@ public final class Origin implements TransactionManager {
       var historyReached = new CompletableFuture<Void>();
       startServices(
           previous.client(),
-          new SnapshotProvider(gate, owner.nodeId(), recoveryCount, historyReached),
+          new SnapshotProvider(gate, createOwnIdTest(owner), recoveryCount, historyReached),
           owner);
       waitForHistory(recoveryCount, historyReached);
     }

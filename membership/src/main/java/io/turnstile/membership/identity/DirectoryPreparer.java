@@ -183,7 +183,13 @@ final class DirectoryPreparer {
                     newDiskId, previous.clusterId(), previous.hasUnverifiedShards()),
                 0)
             .withNodeId(nodeId);
-    return CompletableFuture.runAsync(listener::onVoterStateObsolete, worker)
+    return CompletableFuture.runAsync(
+            () -> {
+              new FormerNodeIds(node.environment().getDisk(), configuration.dataDirectory())
+                  .addId(previous.nodeId());
+              listener.onVoterStateObsolete();
+            },
+            worker)
         .thenComposeAsync(_ -> store.write(identity), loop);
   }
 

@@ -49,6 +49,13 @@ final class CopyComparison {
   private final boolean isLimitedToDisputes;
   private final Optional<RemoteReplica> chosenReplica;
   private final List<Integer> memberNodeIds;
+
+  /**
+   * A removed node stays listed as uncompared, because its directory can return under a new ID.
+   * Cluster version 1 would raise the alert for it without end.
+   */
+  private final boolean keepsRemovedNodes;
+
   private final KeyRangeSet earlierKeys;
 
   /** The single keys of {@link #earlierKeys} that have not been written yet. */
@@ -70,6 +77,9 @@ final class CopyComparison {
   /** The differing keys for which {@link #wrongKeyCounts} says which nodes were wrong. */
   private long attributedKeyCount;
 
+  /** The nodes whose differing keys are all disputed. */
+  private List<Integer> comparedNodeIds = List.of();
+
   /** Saves a second search if it is the only page. */
   private List<Difference> lastPage = List.of();
 
@@ -79,7 +89,9 @@ final class CopyComparison {
       Executor executor,
       boolean isLimitedToDisputes,
       Optional<RemoteReplica> chosenReplica,
-      List<Integer> memberNodeIds) {
+      List<Integer> memberNodeIds,
+      boolean keepsRemovedNodes) {
+    this.keepsRemovedNodes = keepsRemovedNodes;
     this.scan = scan;
     this.isLimitedToDisputes = isLimitedToDisputes;
     this.editor = editor;
@@ -132,6 +144,10 @@ final class CopyComparison {
             hasSeenAllKeys -> hasSeenAllKeys ? releaseDecidedKeys() : CompletableFuture.allOf());
   }
 
+  boolean hasCompared(int nodeId) {
+    return comparedNodeIds.contains(nodeId);
+  }
+
   KeyCounts getKeyCounts() {
     return new KeyCounts(differingKeyCount, repairedKeyCount, chosenKeyCount);
   }
@@ -147,7 +163,7 @@ final class CopyComparison {
         wrongKeyCounts.getOrDefault(node.nodeId(), 0L),
         /* isCountComplete= */ differingKeyCount > 0
             && attributedKeyCount == differingKeyCount
-            && editor.getDisputes().uncomparedNodeIds().isEmpty());
+            && editor.getDisputes().retainMembers(memberNodeIds).uncomparedNodeIds().isEmpty());
   }
 
   private CompletableFuture<Void> disputePage(List<Difference> page) {
@@ -172,11 +188,12 @@ final class CopyComparison {
     boolean haveMostFailed = failedNodeIds.size() > answeringNodeIds.size();
     boolean hasCompared =
         !isLimitedToDisputes && answeringNodeIds.size() >= Math.min(2, memberNodeIds.size());
+    comparedNodeIds = hasCompared ? answeringNodeIds : List.of();
     Disputes disputes = editor.getDisputes();
     Stream<Integer> earlierNodeIds =
         disputes.uncomparedNodeIds().stream()
-            .filter(memberNodeIds::contains)
-            .filter(nodeId -> !hasCompared || !answeringNodeIds.contains(nodeId));
+            .filter(nodeId -> keepsRemovedNodes || memberNodeIds.contains(nodeId))
+            .filter(nodeId -> !hasCompared(nodeId));
     Stream<Integer> newNodeIds = (haveMostFailed ? answeringNodeIds : failedNodeIds).stream();
     return editor
         .commitDisputes(

@@ -11,6 +11,7 @@ import io.turnstile.transaction.dispute.Disputes;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -60,12 +61,15 @@ final class DisputeMonitor {
     loop.execute(this::pollDisputes);
   }
 
-  Disputes getDisputes() {
-    return disputes;
+  boolean hasMismatch() {
+    return findRefusalReason().isPresent()
+        || !disputes.retainMembers(listMembers().stream().map(Member::nodeId).toList()).isEmpty();
   }
 
   Optional<String> findRefusalReason() {
     return disputes.uncomparedNodeIds().contains(getNodeId())
+            || !Collections.disjoint(
+                disputes.uncomparedNodeIds(), core.getOrigin().getFormerNodeIds())
         ? Optional.of(DisputeTracker.UNCOMPARED_REASON)
         : Optional.empty();
   }
@@ -121,10 +125,14 @@ final class DisputeMonitor {
 
   private boolean canBeCompared() {
     List<Member> others =
-        core.getMembershipView().getMembership().map(Membership::members).orElse(List.of()).stream()
+        listMembers().stream()
             .filter(member -> member.nodeId() != getNodeId() && !member.isDisplaced())
             .toList();
     return others.isEmpty() || others.stream().anyMatch(Member::isServing);
+  }
+
+  private List<Member> listMembers() {
+    return core.getMembershipView().getMembership().map(Membership::members).orElse(List.of());
   }
 
   private int getNodeId() {

@@ -1,5 +1,6 @@
 package io.turnstile.server.verify;
 
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.server.NodeCore;
@@ -98,7 +99,7 @@ public final class VerifyService {
 
   /** Returns whether the cluster has open disputes, as far as this node has applied the log. */
   public boolean hasMismatch() {
-    return !monitor.getDisputes().isEmpty();
+    return monitor.hasMismatch();
   }
 
   /** Returns why this node refuses all reads, if it does. */
@@ -131,6 +132,7 @@ public final class VerifyService {
       ClusterScan scan,
       DisputeEditor editor,
       VerifyReport scanned) {
+    List<Integer> memberNodeIds = scanned.nodes().stream().map(NodeResult::nodeId).toList();
     var copies =
         new CopyComparison(
             scan,
@@ -138,9 +140,17 @@ public final class VerifyService {
             scanPool,
             isLimited,
             request.chosenNodeId().map(nodeId -> getChosenReplica(scan, scanned, nodeId)),
-            scanned.nodes().stream().map(NodeResult::nodeId).toList());
+            memberNodeIds,
+            environment.getVersionGate().isActive(ClusterVersion.SECOND));
     return copies
         .decideDifferences()
+        .thenRunAsync(
+            () -> {
+              if (copies.hasCompared(core.getLifecycle().getStatus().nodeId())) {
+                core.clearFormerNodeIds();
+              }
+            },
+            scanPool)
         .thenCompose(
             _ -> {
               if (copies.getShownDifferences().isEmpty()) {
@@ -152,7 +162,7 @@ public final class VerifyService {
             })
         .thenCompose(
             indexes ->
-                describeDisputes(scan, editor.getDisputes(), copies)
+                describeDisputes(scan, editor.getDisputes().retainMembers(memberNodeIds), copies)
                     .thenApply(
                         disputes ->
                             new VerifyReport(

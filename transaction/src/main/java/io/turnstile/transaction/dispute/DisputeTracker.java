@@ -7,6 +7,7 @@ import io.turnstile.transaction.TransactionException.Reason;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the {@link ReadGuard} of each of a node's snapshots. Thread-safe. */
@@ -19,7 +20,10 @@ public final class DisputeTracker {
 
   /** The decoded {@link Disputes} of the snapshot at {@code position}. */
   private record Entry(
-      long position, byte @Nullable [] value, KeyRangeSet refusedKeys, boolean isNodeUncompared) {}
+      long position,
+      byte @Nullable [] value,
+      KeyRangeSet refusedKeys,
+      List<Integer> uncomparedNodeIds) {}
 
   /**
    * @param keys includes every key that this process has seen refused; all keys once it was
@@ -64,19 +68,20 @@ public final class DisputeTracker {
     }
   }
 
-  private final int nodeId;
+  /** Tells whether a node ID stands for this node's rows. */
+  private final IntPredicate isOwnNodeId;
 
   /** For {@code verify} itself, which must read what it disputes. */
   private final ReadGuard permissiveGuard = new ReadGuard(Long.MAX_VALUE, KeyRangeSet.EMPTY);
 
   /** A cache, usually of the highest position read. A race only costs another read. */
-  private volatile Entry newestEntry = new Entry(-1, null, KeyRangeSet.EMPTY, false);
+  private volatile Entry newestEntry = new Entry(-1, null, KeyRangeSet.EMPTY, List.of());
 
   /** Its position and its keys only grow. Written under this object's lock. */
   private volatile History history = new History(-1, KeyRangeSet.EMPTY);
 
-  public DisputeTracker(int nodeId) {
-    this.nodeId = nodeId;
+  public DisputeTracker(IntPredicate isOwnNodeId) {
+    this.isOwnNodeId = isOwnNodeId;
   }
 
   public static TransactionException createRefusal(byte[] key) {
@@ -90,7 +95,7 @@ public final class DisputeTracker {
   public ReadGuard createGuard(ReadView view) {
     long position = view.getCursor().position().value();
     Entry entry = readEntry(view, position);
-    if (entry.isNodeUncompared()) {
+    if (includesThisNode(entry.uncomparedNodeIds())) {
       throw new TransactionException(Reason.NOT_SERVING, UNCOMPARED_REASON);
     }
     return new ReadGuard(position, entry.refusedKeys());
@@ -113,7 +118,7 @@ public final class DisputeTracker {
     byte[] value = view.get(Disputes.KEY);
     Entry entry =
         Arrays.equals(value, cached.value())
-            ? new Entry(position, value, cached.refusedKeys(), cached.isNodeUncompared())
+            ? new Entry(position, value, cached.refusedKeys(), cached.uncomparedNodeIds())
             : decodeEntry(position, value);
     if (position > cached.position()) {
       newestEntry = entry;
@@ -124,14 +129,18 @@ public final class DisputeTracker {
   private synchronized Entry decodeEntry(long position, byte @Nullable [] value) {
     Disputes disputes = Disputes.decode(value);
     KeyRangeSet refusedKeys = disputes.getRefusedKeys();
-    boolean isNodeUncompared = disputes.uncomparedNodeIds().contains(nodeId);
-    KeyRangeSet doubtedKeys = isNodeUncompared ? ALL_KEYS : refusedKeys;
+    KeyRangeSet doubtedKeys =
+        includesThisNode(disputes.uncomparedNodeIds()) ? ALL_KEYS : refusedKeys;
     if (!doubtedKeys.isEmpty()) {
       history =
           new History(
               Math.max(position, history.position()), history.keys().union(doubtedKeys).coarsen());
     }
-    return new Entry(position, value, refusedKeys, isNodeUncompared);
+    return new Entry(position, value, refusedKeys, disputes.uncomparedNodeIds());
+  }
+
+  private boolean includesThisNode(List<Integer> nodeIds) {
+    return !nodeIds.isEmpty() && nodeIds.stream().anyMatch(isOwnNodeId::test);
   }
 
   private static TransactionException createConflict() {

@@ -67,6 +67,12 @@ public record Disputes(
     return new Disputes(differingKeys, entries.coarsen(), uncomparedNodeIds);
   }
 
+  /** Returns the disputes without the uncompared nodes that are no longer members. */
+  public Disputes retainMembers(List<Integer> memberNodeIds) {
+    return withUncomparedNodeIds(
+        uncomparedNodeIds.stream().filter(memberNodeIds::contains).toList());
+  }
+
   public Disputes withUncomparedNodeIds(List<Integer> nodeIds) {
     return new Disputes(differingKeys, indexEntries, nodeIds.stream().distinct().sorted().toList());
   }

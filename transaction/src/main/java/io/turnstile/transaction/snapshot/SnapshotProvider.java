@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntPredicate;
 
 /**
  * Hands out the snapshots of one history of the log. A forced recovery can discard committed
@@ -28,8 +29,11 @@ public final class SnapshotProvider {
 
   /** {@code historyReached} completes once the store is known to follow this history. */
   public SnapshotProvider(
-      ReadGate gate, int nodeId, long recoveryCount, CompletableFuture<Void> historyReached) {
-    disputes = new DisputeTracker(nodeId);
+      ReadGate gate,
+      IntPredicate isOwnNodeId,
+      long recoveryCount,
+      CompletableFuture<Void> historyReached) {
+    disputes = new DisputeTracker(isOwnNodeId);
     this.gate = gate;
     this.recoveryCount = recoveryCount;
     this.historyReached = historyReached;
