@@ -81,7 +81,8 @@ statement has begun, so it can rely on every scan that starts after its arrival.
 
 - `SkipLockedQueue` admits four executions for each core (8 to 32) while they skip more than 16 rows. Otherwise the limit grows until nobody waits.
 - `SharedScan` lets one that waited start where the others have got to. The first that arrived after that chain began scans in full, and starts the next chain. If the
-  `LIMIT` is not filled, the statement runs again in full, so nobody is told "sold out" from a stale range. It covers forward scans of a primary key.
+  `LIMIT` is not filled, the statement runs again in full, so nobody is told "sold out" from a stale range. It covers forward scans of a primary key,
+  and since [0.4.1](skip-locked-phantoms.md#an-ordered-result) only those without `ORDER BY`.
 
 `taskset -c 0-5 benchmarks/hot_event.sh` with windows of 6 s, on an idle machine, alternating; two nodes and the generator share six cores. All checks passed. The new
 version includes the other changes since 0.2.0 up to that point, with statements still on virtual threads. The two parts were not measured separately.

@@ -27,4 +27,33 @@ An independent tester (a model) ran three workers that hold each batch for 20 ms
 and 35 committed a batch; in 0.3.1, none failed and 203 committed. With `LIMIT 1` none failed. PostgreSQL at `SERIALIZABLE` aborted none of one worker's 354 batches, but most attempts of three workers,
 which conflict with each other there. Removing the cost needs one of the last two options.
 
-**Limit.** A filled `LIMIT` promises some matching rows, not the first. Validating the range before them would make each buyer conflict with each released hold.
+## An ordered result
+
+Until 0.4.0 a filled `LIMIT` promised some matching rows, not the first, and so [admitted a write skew](bugs/ordered-skip-locked-write-skew.md).
+With `ORDER BY`, each batch now validates the rows before its last one. The digest above was replaced for both cases. The other options were
+rejected by reasoning.
+
+| Option | Verdict |
+|---|---|
+| A digest of the matching rows, as before | It needs a second scan in every statement, and fails for a row that stops matching, such as a seat that another buyer has just bought |
+| **Only a matching row that differs from the last snapshot is a conflict** | Chosen. It needs no scan unless the snapshot moves |
+| Send the prefix as one range | The commit of each skipped row would cause a refresh. The skipped keys are cut out instead |
+| Validate the whole scanned range | A queue would refresh for each insert. A scan in the requested order stops at its last entry; after a sort, the filter compares the sort keys |
+| Keep [sharing the scan](hot-rows.md#level-throughput) | The omitted part was read at an older snapshot, so a released seat there is never seen. Only an unordered result still shares |
+
+A grant now moves the transaction to a snapshot with the changed candidates' writes. If one of them still matches, the statement runs again, or
+gets `40001` after its first fetch.
+
+**Cost.** Two nodes and the generator on three cores, closed loop, 8 s, alternating, without TLS. Other work held the machine's load average at 130 to 210, so
+only the ratios mean anything. No run refused a write, and `hot-event` reported no retry to a client.
+
+| Writes a second | 0.4.0 | With validation |
+|---|---|---|
+| `hot-event`, 64 clients | 1,272; 1,546 | 1,006; 896 |
+| `hot-event`, 768 clients | 1,478; 1,469 | 526; 578 |
+| `sale`, 64 clients, one run | 2,169 | 2,551 |
+
+**`hot-event` lost about a third with 64 clients, and over 60% with 768.** Each buyer again scans all seats that were sold while it queued, and once
+more if its snapshot moves; the shares were not measured. The sale had 4 refused submissions instead of 6. A block that claims the first job of a queue
+now gets `40001` if an earlier job is committed meanwhile, where PostgreSQL aborts only on a cycle. A sorted cursor scans its input again for each
+fetch once its transaction's snapshot has moved.

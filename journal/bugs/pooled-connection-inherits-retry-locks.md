@@ -9,11 +9,12 @@ happened on a new connection with the same statement, because the node remembers
 **Cause.** After three losses, any statement on the connection counted as the retry, and losses of unrelated statements added up. The retry's
 table lock bypassed row locks.
 
-**Fix.** Only a statement of the last failed attempt marks a retry, and the loss of any other transaction starts a new count. A table lock
+**Fix.** Only a statement of the last failed attempt marks a retry, and the loss of any other transaction starts a new count, as does `DISCARD ALL`.
+On another connection, the literals and parameters must be equal too. A table lock
 [honors row locks](../lock-validation.md), so a wrong guess costs only time.
 
 **Limit.** The node cannot tell two clients of a pool apart if they run the same statement. Comparing the parameters would starve a retry that
 sends a new timestamp or request ID.
 
 **Tests.** `RetryLockTest.anotherStatementLocksNothingAfterThreeLosses`, `RetryLockTest.lossesOfDifferentStatementsOnOneConnectionDoNotAddUp`,
-and the fourth attempt in `LockValidationTest`.
+`StarvationTest.loadsStatementWithOtherValuesOnAnotherConnectionIsNoRetry`, `LockingRetryTest.discardAllEndsTheRetry`, and the fourth attempt in `LockValidationTest`.

@@ -69,6 +69,21 @@ SELECT total FROM items WHERE id = 8 | SKIP LOCKED | D:2
     assertThat(client.query(claim)).contains(expectedReply);
   }
 
+  @Test
+  void discardAllEndsTheRetry() throws IOException {
+    String read = "BEGIN; SELECT total FROM items WHERE id = 9";
+    client.query(read);
+    writer.query("UPDATE items SET total = 0 WHERE id = 9");
+    assertThat(client.query("UPDATE items SET total = 11 WHERE id = 1; COMMIT"))
+        .contains("E:40001");
+    client.query("ROLLBACK");
+    client.query("DISCARD ALL");
+
+    assertThat(client.query(read)).endsWith("Z:T");
+
+    assertThat(writer.query("UPDATE items SET total = 1 WHERE id = 9")).contains("C:UPDATE 1");
+  }
+
   /** PostgreSQL commits, because the producer reads nothing that the worker writes. */
   @Test
   void workerWithAShortBatchCommitsBesideAProducer() throws IOException {

@@ -321,8 +321,8 @@ final class PortalTest extends ServerTestBase {
   @Test
   void skipLockedCursorConflictsWithARowThatWasAddedBeforeItsSnapshotMoved() throws IOException {
     client.query("DECLARE c CURSOR FOR " + FREE_ITEMS + "; FETCH 1 c");
-    connect().query("INSERT INTO items VALUES (0, 0)");
-    client.query("SELECT pg_advisory_xact_lock(1)");
+    connect().query("INSERT INTO items VALUES (100, 0)");
+    assertThat(client.query("SELECT pg_advisory_xact_lock(1)")).endsWith("Z:T");
     assertThat(client.query("FETCH 1 c")).endsWith("E:40001 Z:E");
   }
 

@@ -72,6 +72,9 @@ final class LockService {
 
   void lockKeys(OriginSession session, long requestId, Operation.Lock lock) {
     TransactionState state = session.getOrCreateTransaction(lock.transactionId());
+    if (lock.firstAttemptId() != 0) {
+      state.lockOwner.inheritStart(lock.firstAttemptId());
+    }
     boolean isExplicit = lock.kind() == LockKind.EXPLICIT;
     KeyHashes relations = lock.relations();
     long[] relationLockHashes =
@@ -249,18 +252,20 @@ final class LockService {
     long[] candidates = lock.candidates().values();
     List<Integer> indexes = new ArrayList<>();
     List<Integer> changedIndexes = new ArrayList<>();
+    long position = lock.snapshotPosition();
     for (int i = 0; i < candidates.length && indexes.size() < lock.count(); i++) {
       if (lockTable.isLockedByOther(candidates[i], state.lockOwner)) {
         continue;
       }
-      if (!checker.hasWriteAfter(candidates[i], lock.snapshotPosition())) {
+      long writePosition = checker.findLastWrite(candidates[i], lock.snapshotPosition());
+      position = Math.max(position, writePosition);
+      if (writePosition == lock.snapshotPosition()) {
         lockTable.tryAcquire(state.lockOwner, candidates[i], LockKind.EXPLICIT);
         indexes.add(i);
       } else {
         changedIndexes.add(i);
       }
     }
-    long position = lock.snapshotPosition();
     if (!indexes.isEmpty()) {
       readLocks.addRowLocks(state.lockOwner, lock.relations(), candidates[indexes.getFirst()]);
       position = checker.findLastWrite(new ReadFootprint(position, lock.relations(), List.of()));

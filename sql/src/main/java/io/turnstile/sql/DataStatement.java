@@ -17,6 +17,7 @@ import io.turnstile.transaction.CommandView;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionView;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -153,7 +154,8 @@ final class DataStatement implements SqlStatement {
       @Nullable Object[] parameters,
       ExecutionContext context,
       long firstRowCount) {
-    transaction.startStatement(getStatementId());
+    transaction.startStatement(
+        getStatementId(), () -> Arrays.deepHashCode(new Object[] {literals, parameters}));
     if (properties.effects().contains(Parser.Effect.LOCK_WITHOUT_WAIT)) {
       transaction.disableRetryLockWaits();
     }

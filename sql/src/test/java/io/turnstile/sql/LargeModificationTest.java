@@ -35,6 +35,21 @@ final class LargeModificationTest {
   }
 
   @Test
+  void releasedSavepointsDoNotKeepWritesFromBeingStaged() {
+    database.query("CREATE TABLE documents (id int PRIMARY KEY, body text)");
+    try (var session = new TestSession(database)) {
+      session.execute("BEGIN");
+      for (int id = 1; id <= 90; id++) {
+        String insert = "INSERT INTO documents VALUES (%d, repeat('x', 1000000))".formatted(id);
+        assertThat(session.tryExecute("SAVEPOINT s; " + insert + "; RELEASE s").sqlState())
+            .isEmpty();
+      }
+      session.execute("SAVEPOINT s; DELETE FROM documents WHERE id = 1; ROLLBACK TO s; COMMIT");
+    }
+    assertThat(database.query("SELECT count(*) FROM documents")).isEqualTo("90");
+  }
+
+  @Test
   void insertIntoASkippedRangeConflicts() {
     database.query("CREATE TABLE jobs (id int PRIMARY KEY)");
     database.query("INSERT INTO jobs SELECT generate_series(2, 400, 2)");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.log.LogPosition;
 import io.turnstile.sql.session.SqlErrors;
+import io.turnstile.transaction.ClientHistory;
 import io.turnstile.transaction.Freshness;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
@@ -216,6 +217,30 @@ class SequenceTest {
     try (Transaction transaction = database.begin()) {
       database.getTransactionManager().areAllReadsProtected = true;
       assertThat(database.query(transaction, "SELECT nextval('s')")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void retriedRangeReservationDoesNotWaitForItsOwnProtection() {
+    database.query("CREATE SEQUENCE s ORDER");
+    TestTransactionManager manager = database.getTransactionManager();
+    var history = ClientHistory.create(_ -> false);
+    String reservation = "SELECT setval('s', nextval('s') + 99)";
+    for (int attempt = 1; attempt <= 2; attempt++) {
+      try (Transaction loser = manager.begin(new Freshness.Strict(), history).join()) {
+        database.query(loser, reservation);
+        takeValues(otherNode, 1);
+        assertThatThrownBy(() -> loser.commit().join())
+            .hasCauseInstanceOf(TransactionException.class);
+      }
+    }
+    var commitCount = new AtomicInteger();
+    manager.setCommitListener(commitCount::incrementAndGet);
+
+    try (Transaction retry = manager.begin(new Freshness.Strict(), history).join()) {
+      database.query(retry, reservation);
+      assertThat(commitCount).as("attempts of the reservation").hasValue(1);
+      retry.commit().join();
     }
   }
 

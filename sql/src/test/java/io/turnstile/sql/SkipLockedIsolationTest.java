@@ -61,6 +61,31 @@ generate_series(11, 12) g JOIN seat ON id = g      | INSERT INTO seat VALUES (10
     }
   }
 
+  @Test
+  void shortResultDependsOnTheCurrentRole() {
+    try (var first = new TestSession(database);
+        var second = new TestSession(database)) {
+      first.execute("CREATE ROLE buyer; GRANT ALL ON seat TO buyer");
+      String search =
+          "BEGIN; SET ROLE buyer; SELECT FROM seat WHERE status = current_user" + SKIP_LOCKED;
+      first.execute(search + "; INSERT INTO seat VALUES (11, 1, current_user)");
+      second.execute(search + "; INSERT INTO seat VALUES (12, 1, current_user)");
+      assertThat(first.execute("COMMIT").sqlState()).isEmpty();
+      assertThat(second.tryExecute("COMMIT").sqlState()).isEqualTo("40001");
+    }
+  }
+
+  @Test
+  void cursorDoesNotOmitARowThatChangedBetweenItsFetches() {
+    try (var worker = new TestSession(database)) {
+      worker.execute("BEGIN; DECLARE seats CURSOR FOR SELECT id FROM seat" + SKIP_LOCKED);
+      assertThat(worker.execute("FETCH 1 FROM seats").formatRows()).isEqualTo("1");
+      database.query("UPDATE seat SET due = now() WHERE id = 2");
+      assertThat(worker.execute("FETCH 1 FROM seats").formatRows()).isEqualTo("3");
+      assertThat(worker.tryExecute("FETCH 1 FROM seats").sqlState()).isEqualTo("40001");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"id > 0", "hall = 1", "due < now()"})
   void buyerOfTheLastSeatConflictsWithNoOtherSale(String condition) {
@@ -91,12 +116,39 @@ generate_series(11, 12) g JOIN seat ON id = g      | INSERT INTO seat VALUES (10
     }
   }
 
-  @Test
-  void filledLimitConflictsWithNoNewRow() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+"""
+ORDER BY id                  | 0, 1, 'free' | true
+ORDER BY id                  | 0, 1, 'sold' | false
+ORDER BY id                  | 4, 1, 'free' | false
+ORDER BY id DESC             | 4, 1, 'free' | true
+ORDER BY id DESC             | 0, 1, 'free' | false
+AND hall = 1 ORDER BY id     | 0, 1, 'free' | true
+AND hall = 1 ORDER BY id     | 0, 1, 'sold' | false
+AND hall = 1 ORDER BY id     | 4, 1, 'free' | false
+ORDER BY -id                 | 4, 1, 'free' | true
+ORDER BY -id                 | 0, 1, 'free' | false
+AND hall = 1 ORDER BY -id    | 0, 1, 'free' | false
+ORDER BY status              | 0, 1, 'free' | false
+ORDER BY random()            | 0, 1, 'free' | false
+AND true                     | 0, 1, 'free' | false
+""")
+  void filledLimitConflictsOnlyWithANewRowBeforeItsLast(
+      String clauses, String newRow, boolean isConflict) {
     try (Transaction buyer = database.begin()) {
-      assertThat(holdSeats(buyer, "true")).isEqualTo("1;2");
-      database.query("INSERT INTO seat VALUES (0, 1, 'free')");
-      commit(buyer);
+      database.query(
+          buyer, "SELECT id FROM seat WHERE status = 'free' " + clauses + " LIMIT 2" + SKIP_LOCKED);
+      database.query(buyer, "INSERT INTO receipt VALUES (1)");
+      database.query("INSERT INTO seat VALUES (" + newRow + ")");
+      if (isConflict) {
+        assertConflicts(buyer);
+      } else {
+        commit(buyer);
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import io.turnstile.sql.session.Session;
 import io.turnstile.sql.session.SessionConnection;
 import io.turnstile.sql.session.SessionFactory;
 import io.turnstile.sql.session.SessionRegistry;
+import io.turnstile.transaction.TransactionException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -127,6 +128,16 @@ final class TestSession implements SessionConnection, AutoCloseable {
     } finally {
       session.clearCancellation();
       session.finishQuery();
+    }
+  }
+
+  /** Like {@link #execute}, but also returns a conflict or a failed lock request as an error. */
+  Outcome tryExecute(String text) {
+    try {
+      return execute(text);
+    } catch (TransactionException e) {
+      session.failTransaction();
+      return Outcome.ofError(session.translateFailure(e).getState().getCode());
     }
   }
 

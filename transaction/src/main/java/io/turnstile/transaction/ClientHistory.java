@@ -22,6 +22,12 @@ public record ClientHistory(
         "", new OwnCommits(), new ConflictHistory(isLockable), new ThinkTime());
   }
 
+  /** Returns the history for another client that takes over the connection. */
+  public ClientHistory withoutConflicts() {
+    return new ClientHistory(
+        userName, commits, new ConflictHistory(conflicts.getLockablePredicate()), thinkTime);
+  }
+
   public ClientHistory withUserName(String name) {
     return new ClientHistory(name, commits, conflicts, thinkTime);
   }

@@ -3,7 +3,6 @@ package io.turnstile.transaction;
 import io.turnstile.log.KeyRange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
 
 /** Reads that are not validated, on a snapshot that stays when its transaction moves to another. */
 public interface PinnedView extends KeyReader, AutoCloseable {
@@ -17,14 +16,23 @@ public interface PinnedView extends KeyReader, AutoCloseable {
   boolean trackKey(byte[] key);
 
   /**
-   * Makes the commit validate those stored entries of {@code range} that {@code filter} accepts.
-   * Fails with {@code CONFLICT} if they already differ in the transaction's snapshot.
+   * Makes the commit validate that each row which {@code filter} selects in the index range {@code
+   * range} has its value of this view. A row may leave the selection. Includes {@link
+   * #checkNewRows}, which must be repeated whenever {@code filter} selects more rows than before.
    *
-   * @param filter receives a key and its value, on any thread but one at a time, until the
-   *     transaction ends
+   * @param exemptKeys any of the exempt rows in {@code range}, in ascending order. Their writers
+   *     then cause no refresh. A secondary index needs none
+   */
+  void trackNewRows(
+      KeyRange range, RowFilter filter, List<byte[]> exemptKeys, Runnable cancellationCheck);
+
+  /**
+   * Fails with {@code CONFLICT} if {@link #trackNewRows} does not hold in the transaction's
+   * snapshot.
+   *
    * @param cancellationCheck runs periodically during this call, and may throw
    */
-  void trackEntries(KeyRange range, BiPredicate<byte[], byte[]> filter, Runnable cancellationCheck);
+  void checkNewRows(KeyRange range, RowFilter filter, Runnable cancellationCheck);
 
   @Override
   void close();

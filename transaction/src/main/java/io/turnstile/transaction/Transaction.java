@@ -6,6 +6,7 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.transaction.snapshot.Prefetcher;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +68,15 @@ public interface Transaction
    * Attributes the following reads to a statement. Executions that differ only in their parameters
    * share a {@code statementId}.
    */
-  void startStatement(long statementId);
+  default void startStatement(long statementId) {
+    startStatement(statementId, () -> 0);
+  }
+
+  /**
+   * Like {@link #startStatement(long)}. {@code valuesHash} hashes the literals and parameters, by
+   * which the retry of a staged statement is recognized on another connection.
+   */
+  void startStatement(long statementId, IntSupplier valuesHash);
 
   /**
    * Returns the future of the last call. A caller that has stopped waiting for it must wait for

@@ -39,9 +39,9 @@ public interface TransactionLocks {
 
   /**
    * Locks the first {@code count} candidates that are neither locked by another transaction nor
-   * written after the snapshot; fewer if the list ends first. They are held as by {@link #lock}. If
-   * the sequencer cannot exclude such a write, the transaction moves to a snapshot that includes
-   * it.
+   * written after the snapshot; fewer if the list ends first. They are held as by {@link #lock}.
+   * The transaction moves to a snapshot that has the last write to each locked or changed
+   * candidate.
    */
   CompletableFuture<Transaction.Selection> lockAvailable(List<byte[]> candidateKeys, int count);
 

@@ -121,9 +121,10 @@ final class LockingTest {
     cluster.commitPut(2, SECOND_KEY, 1);
     List<byte[]> candidates =
         List.of(FIRST_KEY, SECOND_KEY, createKey(1, 3), createKey(1, 4), createKey(1, 5));
-    assertThat(simulation.await(buyer.lockAvailable(candidates, 2)))
+    PinnedView view = buyer.pinSnapshot();
+    assertThat(simulation.await(view.lockAvailable(candidates, 2)))
         .isEqualTo(new Transaction.Selection(List.of(2, 3), List.of(1)));
-    assertThat(simulation.await(buyer.lockAvailable(candidates, 4)))
+    assertThat(simulation.await(view.lockAvailable(candidates, 4)))
         .isEqualTo(new Transaction.Selection(List.of(2, 3, 4), List.of(1)));
   }
 
@@ -507,7 +508,9 @@ final class LockingTest {
 
     assertThat(simulation.await(holder.lockAvailable(List.of(FIRST_KEY), 1)).changedIndexes())
         .containsExactly(0);
-    assertThat(simulation.await(holder.lock(List.of(FIRST_KEY), false))).isFalse();
+    assertThat(decodeValue(holder.get(FIRST_KEY))).isEqualTo(1);
+    beginAndLock(0, FIRST_KEY);
+    cluster.assertFails(holder.lock(List.of(FIRST_KEY), false), Reason.LOCK_NOT_AVAILABLE);
   }
 
   @Test

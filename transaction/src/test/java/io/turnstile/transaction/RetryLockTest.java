@@ -79,6 +79,35 @@ final class RetryLockTest {
     assertPending(startPut(createKey(1, 3)));
   }
 
+  @ParameterizedTest(name = "isSameStatement={0}")
+  @ValueSource(booleans = {false, true})
+  void retryAfterADeadlockHasTheAgeOfItsFirstAttempt(boolean isSameStatement) {
+    var history = ClientHistory.create(_ -> true);
+    Transaction oldest = cluster.beginStrict(2);
+    Transaction victim = cluster.beginStrict(1, history);
+    simulation.await(cluster.runStatement(victim, STATEMENT_ID, () -> {}));
+    assertLosesDeadlock(victim, oldest);
+    Transaction younger = cluster.beginStrict(2);
+    Transaction next = cluster.beginStrict(1, history);
+    simulation.await(
+        cluster.runStatement(next, STATEMENT_ID + (isSameStatement ? 0 : 1), () -> {}));
+
+    assertLosesDeadlock(isSameStatement ? younger : next, isSameStatement ? next : younger);
+  }
+
+  private void assertLosesDeadlock(Transaction victim, Transaction winner) {
+    simulation.await(victim.lock(List.of(createKey(1, 1)), true));
+    simulation.await(winner.lock(List.of(createKey(1, 2)), true));
+    CompletableFuture<Boolean> lock = winner.lock(List.of(createKey(1, 1)), true);
+    CompletableFuture<Boolean> victimLock = victim.lock(List.of(createKey(1, 2)), true);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(victimLock).isCompletedExceptionally();
+    cluster.assertFails(victimLock, Reason.DEADLOCK);
+    victim.close();
+    simulation.await(lock);
+    winner.close();
+  }
+
   @Test
   void statementThatRefusesToWaitPassesALockedHotRow() {
     byte[] key = createKey(1, 0);

@@ -151,6 +151,24 @@ final class StarvationTest {
   }
 
   @Test
+  void loadsStatementWithOtherValuesOnAnotherConnectionIsNoRetry() {
+    startIncrements();
+    for (int i = 0; i < 3; i++) {
+      try (Transaction load = cluster.beginStrict(1, ClientHistory.create(_ -> true))) {
+        load.startStatement(1, () -> 1);
+        simulation.await(load.lockLostAccesses());
+        assertThat(tryLoadAndIncrement(load)).isFalse();
+      }
+    }
+    Transaction other = cluster.beginStrict(1, ClientHistory.create(_ -> true));
+    other.startStatement(1, () -> 2);
+    simulation.await(other.lockLostAccesses());
+
+    assertThat(other.isRetry()).isFalse();
+    cluster.commitPut(2, createKey(1, 0), 1);
+  }
+
+  @Test
   void escalatedLoadWinsAgainstAnEarlierLoadOfTheSameKeys() {
     ClientHistory history = cluster.createStarvingClient(load -> loadRows(load, () -> {}));
     Transaction earlier = cluster.beginStrict(2);

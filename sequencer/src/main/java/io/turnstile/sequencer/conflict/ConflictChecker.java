@@ -152,9 +152,9 @@ public final class ConflictChecker {
         values);
   }
 
-  /** Returns whether the window has a write to the key after {@code snapshotPosition}. */
-  public boolean hasWriteAfter(long keyHash, long snapshotPosition) {
-    return window.findLastWrite(keyHash, snapshotPosition) > snapshotPosition;
+  /** Returns the position of the key's last write in the window, or at least the snapshot's. */
+  public long findLastWrite(long keyHash, long snapshotPosition) {
+    return window.findLastWrite(keyHash, snapshotPosition);
   }
 
   /**

@@ -37,7 +37,7 @@ public final class LockTable {
   /** One transaction's locks. */
   public static final class Owner {
     private final int nodeId;
-    private final long startMicros;
+    private long startMicros;
     private final List<Lock> heldLocks = new ArrayList<>();
     private @Nullable Request request;
 
@@ -56,6 +56,11 @@ public final class LockTable {
     public Owner(int nodeId, long startMicros) {
       this.nodeId = nodeId;
       this.startMicros = startMicros;
+    }
+
+    /** Gives it the age of an earlier attempt, so that a retry is not always the youngest. */
+    public void inheritStart(long earlierStartMicros) {
+      startMicros = Math.min(startMicros, earlierStartMicros);
     }
 
     public int getNodeId() {

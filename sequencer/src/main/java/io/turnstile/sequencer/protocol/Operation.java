@@ -67,6 +67,8 @@ public sealed interface Operation {
    * @param kind unless it is {@link LockKind#EXPLICIT}, a full lock table omits keys without notice
    * @param relations the relation hashes of {@code keys}. A publication or a range deletion writes
    *     those instead of the keys. Release 0.4.0 neither sends nor reads them
+   * @param firstAttemptId for the retry of a deadlock's victim, the transaction whose age it has in
+   *     later deadlocks; otherwise 0
    */
   record Lock(
       long transactionId,
@@ -75,7 +77,8 @@ public sealed interface Operation {
       boolean shouldWait,
       KeyHashes postponedLocks,
       LockKind kind,
-      KeyHashes relations)
+      KeyHashes relations,
+      long firstAttemptId)
       implements Operation {}
 
   /**

@@ -40,8 +40,8 @@ public sealed interface Outcome {
    *
    * @param changedIndexes the candidates that were passed only because they changed after the
    *     snapshot. Release 0.4.0 lists them only if too few were locked
-   * @param position includes the last write to every locked candidate. It follows the snapshot if
-   *     the sequencer cannot exclude such a write. Release 0.4.0 sends 0
+   * @param position includes the last write to every locked or changed candidate. It also follows
+   *     the snapshot if the sequencer cannot exclude such a write. Release 0.4.0 sends 0
    */
   record Selected(
       List<Integer> indexes, List<Integer> changedIndexes, LockEpoch epoch, long position)

@@ -3,6 +3,8 @@ package io.turnstile.sql.catalog;
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.runtime.BinaryWriter;
+import io.turnstile.sql.SqlException;
+import io.turnstile.sql.SqlState;
 import io.turnstile.sql.function.FunctionContext;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
@@ -15,7 +17,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +74,9 @@ public final class CounterAllocator {
 
     private @Nullable CompletableFuture<Block> nextBlock;
 
+    /** How many retries of a sequence change wait for {@code nextBlock}. */
+    private final AtomicInteger waitingRetryCount = new AtomicInteger();
+
     /** The numbers that {@link #releaseBlocks} last gave up. */
     private Block releasedBlock = new Block(0, 0);
 
@@ -101,8 +108,23 @@ public final class CounterAllocator {
    * @param usableCount how many numbers the caller can use; it must refuse later ones itself
    */
   public long allocate(long counterId, long cacheSize, long usableCount, FunctionContext context) {
+    return allocate(counterId, cacheSize, usableCount, false, context);
+  }
+
+  /**
+   * Like {@link #allocate(long, long, long, FunctionContext)}.
+   *
+   * @param isProtector whether the caller's transaction may have protected its read of the counter.
+   *     The reservation for which it waits then ignores read protections
+   */
+  public long allocate(
+      long counterId,
+      long cacheSize,
+      long usableCount,
+      boolean isProtector,
+      FunctionContext context) {
     if (cacheSize == 1) {
-      return context.await(reserveBlock(counterId, false, _ -> 1)).start();
+      return context.await(reserveBlock(counterId, false, _ -> 1, () -> isProtector)).start();
     }
     Counter counter = getCounter(counterId);
     while (true) {
@@ -128,7 +150,8 @@ public final class CounterAllocator {
               reserveBlock(
                   counterId,
                   counterId >= FIRST_OBJECT_ID,
-                  start -> Math.clamp((usableCount - start) / REMAINDER_DIVISOR, minSize, size));
+                  start -> Math.clamp((usableCount - start) / REMAINDER_DIVISOR, minSize, size),
+                  () -> counter.waitingRetryCount.get() > 0);
         }
         if (counter.next < counter.end) {
           counter.allocationCount++;
@@ -139,7 +162,18 @@ public final class CounterAllocator {
         counter.lock.unlock();
       }
       // The copy keeps one session's cancellation from reaching the others.
-      context.await(awaitedBlock.copy());
+      awaitBlock(counter, awaitedBlock.copy(), isProtector, context);
+    }
+  }
+
+  private static void awaitBlock(
+      Counter counter, CompletableFuture<?> block, boolean isProtector, FunctionContext context) {
+    int retryCount = isProtector ? 1 : 0;
+    counter.waitingRetryCount.addAndGet(retryCount);
+    try {
+      context.await(block);
+    } finally {
+      counter.waitingRetryCount.addAndGet(-retryCount);
     }
   }
 
@@ -150,7 +184,7 @@ public final class CounterAllocator {
    */
   public long countUsedNumbers(long counterId, Transaction transaction, FunctionContext context) {
     // The snapshot must include the reservations for this transaction's own calls.
-    awaitReservation(counterId, context);
+    awaitReservation(counterId, transaction.isRetry(), context);
     if (!transaction.isSnapshotStrict()
         || readReservedCount(counterId, transaction::getUntracked)
             != fetchReservedCount(counterId, context)) {
@@ -210,7 +244,7 @@ public final class CounterAllocator {
   }
 
   /** Waits until this node's pending reservation for the counter, if any, has ended. */
-  void awaitReservation(long counterId, FunctionContext context) {
+  void awaitReservation(long counterId, boolean isProtector, FunctionContext context) {
     Counter counter = getCounter(counterId);
     CompletableFuture<Block> nextBlock;
     counter.lock.lock();
@@ -220,13 +254,13 @@ public final class CounterAllocator {
       counter.lock.unlock();
     }
     if (nextBlock != null) {
-      context.await(nextBlock.handle((_, _) -> true));
+      awaitBlock(counter, nextBlock.handle((_, _) -> true), isProtector, context);
     }
   }
 
   /** Makes this node's next number follow every number that another node has reserved so far. */
-  public void discardOvertakenBlocks(long counterId, FunctionContext context) {
-    awaitReservation(counterId, context);
+  public void discardOvertakenBlocks(long counterId, boolean isProtector, FunctionContext context) {
+    awaitReservation(counterId, isProtector, context);
     long ownStart = fetchReservedCount(counterId, context);
     Counter counter = getCounter(counterId);
     counter.lock.lock();
@@ -338,7 +372,10 @@ public final class CounterAllocator {
 
   /** {@code sizeByStart} returns the size of the block, given its first number. */
   private CompletableFuture<Block> reserveBlock(
-      long counterId, boolean isRevocable, LongUnaryOperator sizeByStart) {
+      long counterId,
+      boolean isRevocable,
+      LongUnaryOperator sizeByStart,
+      BooleanSupplier isAwaitedByProtector) {
     Function<Transaction, Optional<Block>> reservation =
         transaction -> {
           if (transaction.get(encodeRetirementKey(counterId)) != null) {
@@ -355,7 +392,9 @@ public final class CounterAllocator {
           return Optional.of(new Block(start, end));
         };
     return CompletableFuture.supplyAsync(
-        () -> commitReservation(reservation).orElseThrow(RetiredCounterException::new),
+        () ->
+            commitReservation(reservation, isAwaitedByProtector)
+                .orElseThrow(RetiredCounterException::new),
         Thread::startVirtualThread);
   }
 
@@ -376,9 +415,30 @@ public final class CounterAllocator {
   }
 
   /** Only reservations lock the counter's key. */
-  private Optional<Block> commitReservation(Function<Transaction, Optional<Block>> reservation) {
-    return InternalTransactions.runWithProtectionTimeout(
-        transactionManager, () -> null, reservation);
+  private Optional<Block> commitReservation(
+      Function<Transaction, Optional<Block>> reservation, BooleanSupplier isAwaitedByProtector) {
+    if (!isAwaitedByProtector.getAsBoolean()) {
+      try {
+        return InternalTransactions.runWithProtectionTimeout(
+            transactionManager,
+            () ->
+                isAwaitedByProtector.getAsBoolean()
+                    ? new SqlException(
+                        SqlState.QUERY_CANCELED, "a protector awaits the reservation")
+                    : null,
+            reservation);
+      } catch (SqlException e) {
+        if (e.getState() != SqlState.QUERY_CANCELED) {
+          throw e;
+        }
+      }
+    }
+    return InternalTransactions.run(
+        transactionManager,
+        transaction -> {
+          transaction.ignoreReadProtections();
+          return reservation.apply(transaction);
+        });
   }
 
   <T> CompletableFuture<T> runAsync(Function<Transaction, T> body) {

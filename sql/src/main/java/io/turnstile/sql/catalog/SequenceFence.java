@@ -30,7 +30,7 @@ public final class SequenceFence {
       Transaction transaction,
       FunctionContext context) {
     record Watch(long counterId, long watchedCount, long revokedCount) {}
-    counters.awaitReservation(sequence.origin().counterId(), context);
+    counters.awaitReservation(sequence.origin().counterId(), transaction.isRetry(), context);
     Watch watch =
         context.await(
             counters.runAsync(

@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -54,8 +55,13 @@ public record LockRows(
    */
   private static final int READ_AHEAD_DIVISOR = 16;
 
-  /** A row of {@code input}: the values of {@code slots}, and those of {@code keySlots}. */
-  private record Candidate(@Nullable Object[] values, List<byte[]> keys) {}
+  /**
+   * A row of {@code input}: the values of {@code slots}, and those of {@code keySlots}.
+   *
+   * @param entryKey under {@code SKIP LOCKED}, the index entry that the scan had reached
+   */
+  private record Candidate(
+      @Nullable Object[] values, List<byte[]> keys, byte @Nullable [] entryKey) {}
 
   public LockRows withInput(PlanNode newInput, Optional<SharedScan> newSharedScan) {
     return new LockRows(
@@ -113,6 +119,10 @@ public record LockRows(
 
     /** Follows the last row. */
     void finishInput(long demand) {}
+
+    byte @Nullable [] findEntryKey() {
+      return null;
+    }
 
     RowCursor openInput() {
       return input.openCursor(frame);
@@ -207,7 +217,7 @@ public record LockRows(
       for (int keySlot : keySlots) {
         keys.add((byte[]) Objects.requireNonNull(frame.getSlots()[keySlot]));
       }
-      lastInputRow = new Candidate(frame.saveSlots(slots), keys);
+      lastInputRow = new Candidate(frame.saveSlots(slots), keys, findEntryKey());
       memory.add(lastInputRow.values, MemoryReservation.HASH_ENTRY_BYTES);
       candidates.add(lastInputRow);
     }
@@ -285,35 +295,40 @@ public record LockRows(
     }
   }
 
-  /** Passes the rows that others have locked or changed. Candidates are read unvalidated. */
+  /**
+   * Passes the rows that others have locked or changed. Candidates are read unvalidated, and {@link
+   * PhantomCheck} validates the gaps between the returned rows.
+   */
   private final class SkippingCursor extends LockingCursor {
-    private final PhantomCheck phantoms;
-    private final List<byte[]> skippedKeys = new ArrayList<>();
-
-    /** Those of {@code skippedKeys} that had no lock, but a write after their read. */
-    private final List<byte[]> changedKeys = new ArrayList<>();
-
-    private final MemoryReservation keyMemory;
+    private final PhantomCheck.Execution phantoms;
+    private final boolean isOrdered;
     private Optional<SharedScan.Cursor> sharedCursor = Optional.empty();
+    private long skippedCount;
 
     /** How many more candidates than it needs the next request lists. */
     private int extraCandidateCount;
 
-    SkippingCursor(Frame frame, PhantomCheck phantoms) {
+    SkippingCursor(Frame frame, PhantomCheck check) {
       super(frame);
-      this.phantoms = phantoms;
-      keyMemory = new MemoryReservation(frame);
+      phantoms = check.startExecution(frame, input);
+      isOrdered = check.isOrdered();
       extraCandidateCount =
           isInputVolatile ? 0 : MIN_EXTRA_CANDIDATE_COUNT + skippedCountEstimate.get() * 3 / 2;
     }
 
     @Override
+    byte @Nullable [] findEntryKey() {
+      return phantoms.findLastEntryKey();
+    }
+
+    @Override
     RowCursor openInput() {
-      phantoms.startExecution(frame);
+      phantoms.startScan();
+      // An ordered result must account for each row that precedes it.
       sharedCursor =
           frame
               .getTicket()
-              .filter(ticket -> !frame.isSuspendable() && ticket.tryShareScan())
+              .filter(ticket -> !isOrdered && !frame.isSuspendable() && ticket.tryShareScan())
               .flatMap(ticket -> sharedScan.flatMap(scan -> scan.tryOpen(frame, ticket)));
       return sharedCursor.isPresent() ? sharedCursor.get() : input.openCursor(frame);
     }
@@ -325,30 +340,35 @@ public record LockRows(
       List<byte[]> keys = listKeys(batchSize);
       Transaction.Selection selection =
           frame.getContext().await(frame.getPinnedView().lockAvailable(keys, count));
-      selection.changedIndexes().forEach(index -> changedKeys.add(keys.get(index)));
-      List<Integer> lockedIndexes = selection.lockedIndexes();
-      boolean isFilled = lockedIndexes.size() == count;
-      int passedCount = isFilled ? lockedIndexes.getLast() + 1 : keys.size();
-      List<Candidate> lockedRows = new ArrayList<>(lockedIndexes.size());
-      int grantCount = 0;
+      Set<Integer> grantedIndexes = Set.copyOf(selection.lockedIndexes());
+      Set<Integer> changedIndexes = Set.copyOf(selection.changedIndexes());
+      boolean isFilled = grantedIndexes.size() == count;
+      int passedCount = isFilled ? selection.lockedIndexes().getLast() + 1 : keys.size();
+      List<Candidate> lockedRows = new ArrayList<>(grantedIndexes.size());
       for (int index = 0; index < passedCount; index++) {
         byte[] key = keys.get(index);
-        if (grantCount < lockedIndexes.size() && lockedIndexes.get(grantCount) == index) {
-          grantCount++;
-          if (frame.getPinnedView().trackKey(key)) {
-            lockedRows.add(candidates.removeFirst());
-            continue;
-          }
-          changedKeys.add(key);
+        boolean isGranted = grantedIndexes.contains(index);
+        if (isGranted && frame.getPinnedView().trackKey(key)) {
+          lockedRows.add(candidates.removeFirst());
+          continue;
         }
         removeFirstCandidate();
-        keyMemory.add(key, Long.BYTES);
-        skippedKeys.add(key);
+        skippedCount++;
+        if (isGranted || changedIndexes.contains(index)) {
+          phantoms.addChangedRow(key);
+        } else {
+          phantoms.addLockedRow(key);
+        }
       }
       lockedRows.reversed().forEach(candidates::addFirst);
       sharedCursor.ifPresent(shared -> shared.publishProgress(keys.get(passedCount - 1)));
       if (!isFilled) {
         extraCandidateCount = Math.min(extraCandidateCount * 2, MAX_BATCH_SIZE);
+      }
+      if (isOrdered && !lockedRows.isEmpty()) {
+        requireNoOmittedRow(count);
+        Candidate last = lockedRows.getLast();
+        phantoms.validateThrough(last.keys.getFirst(), last.entryKey);
       }
       return lockedRows.size();
     }
@@ -360,11 +380,22 @@ public record LockRows(
         // An omitted row may be free again, and the next run omits none.
         throw new StaleSnapshotException();
       }
-      if (!changedKeys.isEmpty() && frame.canRestart()) {
-        lockChangedRows(changedKeys.stream().limit(demand).toList());
-        throw new StaleSnapshotException();
+      requireNoOmittedRow(demand);
+      phantoms.validateInputEnd();
+    }
+
+    private void requireNoOmittedRow(long demand) {
+      List<byte[]> keys = phantoms.listMatchingChangedRows();
+      if (keys.isEmpty()) {
+        return;
       }
-      phantoms.validateInputEnd(frame, skippedKeys, changedKeys);
+      if (!frame.canRestart()) {
+        throw new TransactionException(
+            TransactionException.Reason.CONFLICT,
+            "SKIP LOCKED passed a free row, which changed after the statement's first fetch");
+      }
+      lockChangedRows(keys.stream().limit(demand).toList());
+      throw new StaleSnapshotException();
     }
 
     /** Keeps the rows from changing again before the next run. */
@@ -382,10 +413,10 @@ public record LockRows(
     @Override
     public void close() {
       super.close();
-      keyMemory.close();
+      phantoms.close();
       // A moving average. A lost update between threads is harmless.
       skippedCountEstimate.set(
-          (7 * skippedCountEstimate.get() + Math.min(skippedKeys.size(), MAX_BATCH_SIZE)) / 8);
+          (7 * skippedCountEstimate.get() + (int) Math.min(skippedCount, MAX_BATCH_SIZE)) / 8);
       frame.getTicket().ifPresent(ticket -> ticket.reportSkipCount(skippedCountEstimate.get()));
     }
   }

@@ -1,172 +1,209 @@
 package io.turnstile.sql.executor;
 
-import io.turnstile.log.Hashes;
+import static io.turnstile.log.KeyLayout.isBefore;
+
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
-import io.turnstile.sql.SqlException;
 import io.turnstile.sql.encoding.IndexCodec;
-import io.turnstile.sql.executor.KeyConditions.ScanRange;
+import io.turnstile.sql.executor.ScannedRanges.IndexRange;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
-import io.turnstile.sql.expression.Leaves;
-import io.turnstile.storage.KeyValueIterator;
-import io.turnstile.transaction.PinnedView;
-import io.turnstile.transaction.Transaction;
-import io.turnstile.transaction.TransactionException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiPredicate;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the end of a {@code SKIP LOCKED} result serializable: the transaction conflicts with one
- * that adds a matching row to the scanned ranges. It does not conflict with the writers of skipped
- * rows, or of rows that match neither before nor after their write.
+ * Makes a {@code SKIP LOCKED} result serializable: the transaction conflicts with one that adds a
+ * matching row before the result's end, or in an ordered result before its last row. Only the rows
+ * that the sequencer has reported as locked are exempt. See journal/skip-locked-phantoms.md.
  *
  * @param output that of the scans of the locked table
  * @param conditions those of the query's conditions that read nothing but a row of that table
+ * @param rowSortKeys the first of the query's {@code sortKeyCount} sort keys, as far as they do so
  */
-public record PhantomCheck(TableScan.Output output, List<Expression> conditions) {
-  private record IndexRange(IndexCodec index, KeyRange range) {}
+public record PhantomCheck(
+    TableScan.Output output,
+    List<Expression> conditions,
+    List<Sort.Key> rowSortKeys,
+    int sortKeyCount) {
+  /** Each key that is cut out of a range adds a range to the commit. */
+  private static final int MAX_CUT_KEY_COUNT = 4096;
 
-  /** The ranges of the last execution that has scanned any. A later one can reuse their rows. */
-  private static final class ScannedRanges {
-    private final List<IndexRange> ranges = new ArrayList<>();
-    private final MemoryReservation memory;
-    private boolean isFromEarlierExecution;
-
-    ScannedRanges(Frame frame) {
-      memory = new MemoryReservation(frame);
-    }
-
-    void clear() {
-      ranges.clear();
-      memory.close();
-      isFromEarlierExecution = false;
-    }
+  boolean isOrdered() {
+    return sortKeyCount > 0;
   }
 
-  private static ScannedRanges getScannedRanges(Frame frame, int slot) {
-    if (frame.getSlots()[slot] instanceof ScannedRanges scanned) {
-      return scanned;
-    }
-    var scanned = new ScannedRanges(frame);
-    frame.getSlots()[slot] = scanned;
-    return scanned;
+  Execution startExecution(Frame frame, PlanNode input) {
+    return new Execution(frame, findLeadingScan(input));
   }
 
-  void startExecution(Frame frame) {
-    getScannedRanges(frame, output.rangeSlot()).isFromEarlierExecution = true;
+  /** Returns the scan of the locked table, if {@code node} returns its rows in its order. */
+  private Optional<TableScan> findLeadingScan(PlanNode node) {
+    return switch (node) {
+      case TableScan scan ->
+          Optional.of(scan).filter(_ -> scan.output().rangeSlot() == output.rangeSlot());
+      case StreamingOperators.Filter filter -> findLeadingScan(filter.input());
+      case StreamingOperators.NestedLoop loop -> findLeadingScan(loop.outer());
+      case GuardedScan guarded -> findLeadingScan(guarded.input());
+      default -> Optional.empty();
+    };
   }
 
-  static void recordRanges(Frame frame, int slot, IndexCodec index, List<ScanRange> ranges) {
-    ScannedRanges scanned = getScannedRanges(frame, slot);
-    if (scanned.isFromEarlierExecution) {
-      scanned.clear();
-    }
-    for (ScanRange range : ranges) {
-      scanned.memory.add(range.range().start(), 2L * MemoryReservation.HASH_ENTRY_BYTES);
-      scanned.ranges.add(new IndexRange(index, range.range()));
-    }
-  }
+  /** The validation of one result, which grows with each of its batches. */
+  final class Execution implements AutoCloseable {
+    private final Frame frame;
+    private final Optional<TableScan> leadingScan;
+    private final ScannedRanges scanned;
+    private final MemoryReservation keyMemory;
 
-  /**
-   * Adds the scanned ranges to the transaction's reads.
-   *
-   * @param changedKeys those of {@code skippedKeys} that had no lock, and so must no longer match
-   */
-  void validateInputEnd(Frame frame, List<byte[]> skippedKeys, List<byte[]> changedKeys) {
-    var matcher = new RowMatcher(frame);
-    requireNoMatch(frame, matcher, changedKeys);
-    // The transaction retains the filters, so they hold only hashes.
-    long[] skippedHashes = skippedKeys.stream().mapToLong(PhantomCheck::hashKey).sorted().toArray();
-    Predicate<byte[]> isValidated = key -> Arrays.binarySearch(skippedHashes, hashKey(key)) < 0;
-    BiPredicate<byte[], byte[]> rowFilter =
-        (key, value) -> isValidated.test(key) && matcher.canMatch(key, value);
-    PinnedView view = frame.getPinnedView();
-    Runnable cancellationCheck = frame.getContext()::checkCancellation;
-    ScannedRanges scanned = getScannedRanges(frame, output.rangeSlot());
-    for (IndexRange scan : scanned.ranges) {
-      frame.countRow();
-      IndexCodec index = scan.index;
-      if (index.getDefinition().isPrimary()) {
-        view.trackEntries(scan.range, rowFilter, cancellationCheck);
-        continue;
-      }
-      view.trackEntries(
-          scan.range,
-          (key, value) -> isValidated.test(index.getRowKey(key, value)),
-          cancellationCheck);
-      try (KeyValueIterator entries = view.scan(scan.range, false)) {
-        while (entries.advance()) {
-          frame.countRow();
-          byte[] rowKey = index.getRowKey(entries.getKey(), entries.getValue());
-          if (isValidated.test(rowKey)) {
-            view.trackEntries(
-                new KeyRange(rowKey, KeyLayout.getSuccessor(rowKey)), rowFilter, cancellationCheck);
-          }
+    /** The passed rows since the last validation that another transaction had locked. */
+    private final NavigableSet<byte[]> lockedKeys = new TreeSet<>(Arrays::compareUnsigned);
+
+    /** The passed rows since the last validation that had no lock, but a write after their read. */
+    private final List<byte[]> changedKeys = new ArrayList<>();
+
+    private @Nullable RowMatcher matcher;
+
+    /** How many of the ranges, in the order of their scan, are completely among the reads. */
+    private int trackedRangeCount;
+
+    /** The entry of {@code leadingScan} through which the ranges are among the reads. */
+    private byte @Nullable [] trackedEntryKey;
+
+    private Execution(Frame frame, Optional<TableScan> leadingScan) {
+      this.frame = frame;
+      this.leadingScan = leadingScan;
+      scanned = ScannedRanges.getInSlot(frame, output.rangeSlot());
+      keyMemory = new MemoryReservation(frame);
+    }
+
+    void startScan() {
+      scanned.startExecution();
+    }
+
+    byte @Nullable [] findLastEntryKey() {
+      return scanned.findLastEntryKey();
+    }
+
+    void addLockedRow(byte[] key) {
+      keyMemory.add(key, MemoryReservation.HASH_ENTRY_BYTES);
+      lockedKeys.add(key);
+    }
+
+    void addChangedRow(byte[] key) {
+      keyMemory.add(key, Long.BYTES);
+      changedKeys.add(key);
+    }
+
+    /** Returns the changed rows that the result omits although they can still match. */
+    List<byte[]> listMatchingChangedRows() {
+      getMatcher().clearLastRow();
+      List<byte[]> keys = new ArrayList<>();
+      for (byte[] key : changedKeys) {
+        frame.countRow();
+        byte[] value = frame.getTransaction().getUntracked(key);
+        if (value != null
+            && !frame.getView().hasLaterWrite(key)
+            && getMatcher().canMatch(key, value)) {
+          keys.add(key);
         }
       }
+      return keys;
     }
-    scanned.clear();
-  }
 
-  private static long hashKey(byte[] key) {
-    return Hashes.hashBytes(key, 0);
-  }
-
-  private static void requireNoMatch(Frame frame, RowMatcher matcher, List<byte[]> changedKeys) {
-    if (changedKeys.isEmpty()) {
-      return;
+    /** Validates the rows that precede a returned one, which the scan read at {@code entryKey}. */
+    void validateThrough(byte[] rowKey, byte @Nullable [] entryKey) {
+      getMatcher().exemptRows(lockedKeys);
+      if (leadingScan.isPresent()) {
+        trackLeadingScan(leadingScan.get(), Objects.requireNonNull(entryKey));
+      } else {
+        getMatcher().setLastRow(rowKey, frame.getPinnedView().get(rowKey));
+        trackAllRanges();
+      }
+      close();
     }
-    Transaction transaction = frame.getTransaction();
-    frame.getContext().await(transaction.moveToCurrentSnapshot());
-    for (byte[] key : changedKeys) {
+
+    /** Validates that the result has no further row. */
+    void validateInputEnd() {
+      getMatcher().exemptRows(lockedKeys);
+      getMatcher().clearLastRow();
+      leadingScan.ifPresentOrElse(scan -> trackLeadingScan(scan, null), this::trackAllRanges);
+      close();
+    }
+
+    private void trackAllRanges() {
+      List<IndexRange> ranges = scanned.getRanges();
+      for (IndexRange tracked : ranges.subList(0, trackedRangeCount)) {
+        frame.countRow();
+        frame
+            .getPinnedView()
+            .checkNewRows(
+                tracked.range(),
+                getMatcher().createFilter(tracked.index()),
+                frame.getContext()::checkCancellation);
+      }
+      for (IndexRange scan : ranges.subList(trackedRangeCount, ranges.size())) {
+        trackRange(scan.index(), scan.range());
+      }
+      trackedRangeCount = ranges.size();
+    }
+
+    /** Continues through {@code lastKey}, or to the end of {@code scan} if that is null. */
+    private void trackLeadingScan(TableScan scan, byte @Nullable [] lastKey) {
+      boolean isReverse = scan.isReverse();
+      List<IndexRange> ranges = isReverse ? scanned.getRanges().reversed() : scanned.getRanges();
+      for (; trackedRangeCount < ranges.size(); trackedRangeCount++) {
+        KeyRange range = ranges.get(trackedRangeCount).range();
+        KeyRange remainder =
+            trackedEntryKey != null && range.contains(trackedEntryKey)
+                ? range.getRemainder(trackedEntryKey, isReverse)
+                : range;
+        if (lastKey != null && range.contains(lastKey)) {
+          trackRange(
+              scan.index(),
+              isReverse
+                  ? new KeyRange(lastKey, remainder.end())
+                  : new KeyRange(remainder.start(), KeyLayout.getSuccessor(lastKey)));
+          trackedEntryKey = lastKey;
+          return;
+        }
+        trackRange(scan.index(), remainder);
+      }
+    }
+
+    private void trackRange(IndexCodec index, KeyRange range) {
       frame.countRow();
-      byte[] value = transaction.getUntracked(key);
-      if (value != null && !frame.getView().hasLaterWrite(key) && matcher.canMatch(key, value)) {
-        throw new TransactionException(
-            TransactionException.Reason.CONFLICT,
-            "SKIP LOCKED passed a free row, which changed after the statement's first fetch");
+      if (isBefore(range.start(), range.end())) {
+        frame
+            .getPinnedView()
+            .trackNewRows(
+                range,
+                getMatcher().createFilter(index),
+                lockedKeys.subSet(range.start(), range.end()).stream()
+                    .limit(MAX_CUT_KEY_COUNT)
+                    .toList(),
+                frame.getContext()::checkCancellation);
       }
     }
-  }
 
-  /** Evaluates {@code conditions} without the session, on whichever thread validates the reads. */
-  private final class RowMatcher {
-    private final Frame frame;
-    private final int[] constantSlots;
-    private final @Nullable Object[] constants;
-
-    RowMatcher(Frame statementFrame) {
-      frame = statementFrame.createBackgroundFrame();
-      constantSlots = conditions.stream().flatMapToInt(PhantomCheck::listConstantSlots).toArray();
-      constants = statementFrame.saveSlots(constantSlots);
-    }
-
-    boolean canMatch(byte[] key, byte[] value) {
-      try (frame) {
-        frame.restoreSlots(constantSlots, constants);
-        output
-            .codec()
-            .decodeRow(key, value, output.isNeeded(), frame.getSlots(), output.firstSlot());
-        return StreamingOperators.Filter.isMatch(conditions, frame);
-      } catch (SqlException | IllegalStateException _) {
-        // The row has invalid data, or a condition reads a setting.
-        return true;
+    private RowMatcher getMatcher() {
+      if (matcher == null) {
+        matcher = new RowMatcher(PhantomCheck.this, frame);
       }
+      return matcher;
     }
-  }
 
-  private static IntStream listConstantSlots(Expression expression) {
-    return switch (expression) {
-      case Leaves.Parameter parameter -> IntStream.of(parameter.slot());
-      case Leaves.BoundLiteral literal -> IntStream.of(literal.slot());
-      case Leaves.Temporary temporary -> IntStream.of(temporary.slot());
-      default -> expression.operands().stream().flatMapToInt(PhantomCheck::listConstantSlots);
-    };
+    /** Discards the passed rows. */
+    @Override
+    public void close() {
+      lockedKeys.clear();
+      changedKeys.clear();
+      keyMemory.close();
+    }
   }
 }

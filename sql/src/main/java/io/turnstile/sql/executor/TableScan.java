@@ -33,8 +33,7 @@ public record TableScan(
    *
    * @param firstSlot the slot of the table's first column
    * @param keySlot receives the row's key, unless it is -1
-   * @param rangeSlot -1, or under {@code SKIP LOCKED} the slot in which {@link PhantomCheck}
-   *     collects the scanned ranges
+   * @param rangeSlot -1, or under {@code SKIP LOCKED} the slot of the {@link ScannedRanges}
    */
   public record Output(
       RowCodec codec, boolean[] isNeeded, int firstSlot, int keySlot, int rangeSlot) {
@@ -51,7 +50,7 @@ public record TableScan(
 
   RowCursor openRanges(Frame frame, List<ScanRange> ranges) {
     if (!output.isTracked()) {
-      PhantomCheck.recordRanges(frame, output.rangeSlot, index, ranges);
+      ScannedRanges.getInSlot(frame, output.rangeSlot).addRanges(index, ranges);
     }
     return new ScanCursor(frame, new ArrayDeque<>(isReverse ? ranges.reversed() : ranges));
   }
@@ -64,6 +63,7 @@ public record TableScan(
   private final class ScanCursor implements RowCursor {
     private final Frame frame;
     private final @Nullable KeyReader pinnedView;
+    private final @Nullable ScannedRanges scannedRanges;
     private final Deque<ScanRange> ranges;
     private @Nullable KeyValueIterator iterator;
 
@@ -76,6 +76,7 @@ public record TableScan(
     ScanCursor(Frame frame, Deque<ScanRange> ranges) {
       this.frame = frame;
       pinnedView = output.isTracked() ? null : frame.getPinnedView();
+      scannedRanges = output.isTracked() ? null : ScannedRanges.getInSlot(frame, output.rangeSlot);
       this.ranges = ranges;
     }
 
@@ -125,6 +126,9 @@ public record TableScan(
     }
 
     private void loadRow(byte[] key, byte[] entryValue) {
+      if (scannedRanges != null) {
+        scannedRanges.setLastEntryKey(key);
+      }
       @Nullable Object[] slots = frame.getSlots();
       boolean isPrimary = index.getDefinition().isPrimary();
       if (isCovering) {

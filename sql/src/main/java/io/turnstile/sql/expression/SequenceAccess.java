@@ -90,10 +90,12 @@ public final class SequenceAccess {
   public Long getNextValue(String argument, Source source) {
     SequenceDefinition sequence = getSequence(argument, source, ADVANCING_PRIVILEGES);
     long counterId = sequence.origin().counterId();
+    // The retry of a statement with setval has protected its read of the counter.
+    boolean isProtector = shouldFollowOtherNodes && transaction.isRetry();
     if (checkedCounterIds.add(counterId)) {
       counters.revokeNumbers(counterId, SequenceFence.readRevokedCount(counterId, transaction));
       if (shouldFollowOtherNodes) {
-        counters.discardOvertakenBlocks(counterId, context);
+        counters.discardOvertakenBlocks(counterId, isProtector, context);
       }
     }
     long usableCount = sequence.getUsableCount();
@@ -103,7 +105,11 @@ public final class SequenceAccess {
             usableCount == 0
                 ? 0
                 : counters.allocate(
-                    counterId, sequence.parameters().getMinBlockSize(), usableCount, context));
+                    counterId,
+                    sequence.parameters().getMinBlockSize(),
+                    usableCount,
+                    isProtector,
+                    context));
     if (shouldFollowOtherNodes) {
       lastValuesByCounterId.put(counterId, value);
     }

@@ -5,7 +5,9 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.access.Privilege;
 import io.turnstile.sql.executor.LockRows;
 import io.turnstile.sql.executor.PhantomCheck;
+import io.turnstile.sql.executor.Sort;
 import io.turnstile.sql.expression.Expression;
+import io.turnstile.sql.expression.Operations;
 import io.turnstile.sql.parser.Statement.Locking;
 import io.turnstile.sql.parser.Statement.WaitPolicy;
 import io.turnstile.sql.planner.Relation.JoinTree;
@@ -63,7 +65,10 @@ final class LockingClauses {
   }
 
   /** Returns empty unless the query has {@code SKIP LOCKED}. */
-  static Optional<PhantomCheck> planPhantomCheck(JoinTree tree) {
+  static Optional<PhantomCheck> planPhantomCheck(JoinTree tree, List<Sort.Key> sortKeys) {
+    // A key such as random() permits any order among the rows that the earlier keys leave equal.
+    List<Sort.Key> order =
+        sortKeys.stream().takeWhile(key -> !isRandomCall(key.expression())).toList();
     return tree.getTables(false).stream()
         .filter(table -> !table.isTracked())
         .findAny()
@@ -72,13 +77,20 @@ final class LockingClauses {
                 new PhantomCheck(
                     table.createOutput(),
                     tree.conjuncts().stream()
-                        .filter(
-                            conjunct ->
-                                !conjunct.isVolatile() && !Immutability.readsTables(conjunct))
-                        .filter(
-                            conjunct ->
-                                conjunct.getSlots().stream().allMatch(table.getSlots()::get))
-                        .toList()));
+                        .filter(condition -> readsOnlyRow(condition, table))
+                        .toList(),
+                    order.stream().takeWhile(key -> readsOnlyRow(key.expression(), table)).toList(),
+                    order.size()));
+  }
+
+  private static boolean isRandomCall(Expression expression) {
+    return expression instanceof Operations.Call call && call.function().name().equals("random");
+  }
+
+  private static boolean readsOnlyRow(Expression expression, TableSource table) {
+    return !expression.isVolatile()
+        && !Immutability.readsTables(expression)
+        && expression.getSlots().stream().allMatch(table.getSlots()::get);
   }
 
   static boolean containsVolatileCall(JoinTree tree) {

@@ -326,6 +326,7 @@ final class SelectPlanner {
       node = windows.buildOperators(node, collectSlots(listFinalExpressions().stream()));
     }
     boolean hasVolatileOrder = sortKeys.stream().anyMatch(key -> key.expression().isVolatile());
+    List<Sort.Key> unprojectedSortKeys = List.copyOf(sortKeys);
     boolean isDistinctOn = !select.distinctOn().isEmpty();
     // As in PostgreSQL, ORDER BY postpones the set-returning functions that no key uses.
     boolean areSetFunctionsLast =
@@ -379,7 +380,7 @@ final class SelectPlanner {
               laterSlots.stream().toArray(),
               rowBoundSlot,
               hasVolatileOrder || LockingClauses.containsVolatileCall(tree),
-              LockingClauses.planPhantomCheck(tree),
+              LockingClauses.planPhantomCheck(tree, unprojectedSortKeys),
               new AtomicInteger(),
               SharedScan.tryCreate(node, Immutability::isImmutable));
     }

@@ -571,6 +571,7 @@ final class CommandExecutor {
     context.getSequenceValues().clear();
     context.getAdvisoryLocks().unlockAll();
     block.getCursors().closeAll();
+    block.getStorage().forgetConflicts();
     deallocateStatements(Optional.empty());
   }
 }

@@ -206,6 +206,13 @@ final class AttemptLocks {
 
   /** See {@link Transaction#lockLostAccesses}. */
   CompletableFuture<Void> lockLostAccesses(long statementId) {
+    OptionalLong firstAttemptId = contention.recognizeDeadlockRetry(statementId);
+    if (firstAttemptId.isPresent()) {
+      attempt.lifecycle().limitDuration();
+      return remote
+          .inheritAge(firstAttemptId.getAsLong())
+          .thenCompose(_ -> lockLostAccesses(statementId));
+    }
     LostAttempts lost = contention.recognizeRetry(statementId).orElse(null);
     if (lost == null && (hasRequestedRelationLocks || remote.getLockedRelationIds().isEmpty())) {
       return DONE;
@@ -258,17 +265,17 @@ final class AttemptLocks {
   void endAttempt(long statementId, boolean hasCommittedWrites) {
     WriteSet writes = attempt.writes();
     TransactionException conflict = attempt.conflict().get();
+    contention.recordAge(
+        remote.getId(),
+        () -> listStatementIds(statementId),
+        remote.wasDeadlockVictim() && !hasCommittedWrites,
+        conflict != null);
     if (conflict == null) {
       contention.endAttempt(
           hasCommittedWrites, key -> writes.hasStages() || writes.findMutation(key, null) != null);
       return;
     }
-    Set<Long> statementIds =
-        LongStream.concat(
-                attempt.reads().getStatementIds().limit(MAX_LOST_STATEMENT_COUNT),
-                LongStream.of(statementId))
-            .boxed()
-            .collect(Collectors.toSet());
+    Set<Long> statementIds = listStatementIds(statementId);
     if (writes.hasStages()) {
       contention.recordStaging(statementId);
       contention.recordLoss(
@@ -283,6 +290,14 @@ final class AttemptLocks {
               Set.of(conflict.findRelationId().getAsLong()),
               writes.countWrites(null) > LostAttempts.MAX_WRITE_COUNT));
     }
+  }
+
+  private Set<Long> listStatementIds(long lastStatementId) {
+    return LongStream.concat(
+            attempt.reads().getStatementIds().limit(MAX_LOST_STATEMENT_COUNT),
+            LongStream.of(lastStatementId))
+        .boxed()
+        .collect(Collectors.toSet());
   }
 
   void setIdle(Optional<Duration> configuredTimeout) {

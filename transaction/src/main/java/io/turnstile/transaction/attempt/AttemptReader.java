@@ -6,6 +6,7 @@ import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.CommandView;
 import io.turnstile.transaction.Origin;
 import io.turnstile.transaction.PinnedView;
+import io.turnstile.transaction.RowFilter;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.Transaction.Selection;
 import io.turnstile.transaction.snapshot.Keys;
@@ -14,7 +15,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -335,12 +335,18 @@ final class AttemptReader {
     }
 
     @Override
-    public void trackEntries(
-        KeyRange range, BiPredicate<byte[], byte[]> filter, Runnable cancellationCheck) {
-      Snapshot current = getActiveSnapshot();
+    public void trackNewRows(
+        KeyRange range, RowFilter filter, List<byte[]> exemptKeys, Runnable cancellationCheck) {
+      checkNewRows(range, filter, cancellationCheck);
       if (canTrackReads()) {
-        reads.addFilteredRead(snapshot, current, range, filter, cancellationCheck);
+        reads.addRead(new NewRowRead(range, filter, exemptKeys, lifecycle::getSnapshot));
       }
+    }
+
+    @Override
+    public void checkNewRows(KeyRange range, RowFilter filter, Runnable cancellationCheck) {
+      new NewRowRead(range, filter, List.of(), AttemptReader.this::getActiveSnapshot)
+          .requireNoNewRowSince(snapshot, cancellationCheck);
     }
 
     @Override

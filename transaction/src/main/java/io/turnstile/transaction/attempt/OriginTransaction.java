@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -269,7 +270,8 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
-  public void startStatement(long newStatementId) {
+  public void startStatement(long newStatementId, IntSupplier valuesHash) {
+    attempt.contention().setValuesHash(valuesHash);
     statementId = newStatementId;
     reads.startStatement(newStatementId);
   }

@@ -1,5 +1,6 @@
 package io.turnstile.transaction.attempt;
 
+import io.turnstile.transaction.attempt.ReadSet.Comparison.Result;
 import io.turnstile.transaction.snapshot.Snapshot;
 import java.util.List;
 import java.util.Optional;
@@ -22,8 +23,8 @@ final class ReadComparison {
   private final CompletableFuture<Optional<byte[]>> changedKey = new CompletableFuture<>();
   private int readIndex;
 
-  /** The unfinished repetition of the range at {@code readIndex}. */
-  private ReadSet.@Nullable RangeRead repetition;
+  /** The unfinished repetition of the read at {@code readIndex}. */
+  private ReadSet.@Nullable Comparison repetition;
 
   /** {@code checkCancellation} runs between slices, and throws to end the comparison. */
   ReadComparison(
@@ -34,7 +35,7 @@ final class ReadComparison {
     this.checkCancellation = checkCancellation;
   }
 
-  /** Returns the first key of the first read whose result differs. Completes on a worker. */
+  /** Returns a key of the first read whose result differs. Completes on a worker. */
   CompletableFuture<Optional<byte[]>> findChangedRead() {
     workers.execute(this::runSlice);
     return changedKey;
@@ -49,7 +50,7 @@ final class ReadComparison {
           return;
         }
         if (!compareNextPart()) {
-          changedKey.complete(Optional.of(reads.get(readIndex).getFirstKey()));
+          changedKey.complete(Optional.of(reads.get(readIndex).getChangedKey()));
           return;
         }
         readIndex += repetition == null ? 1 : 0;
@@ -62,13 +63,10 @@ final class ReadComparison {
 
   /** Returns false if the result is now known to differ. */
   private boolean compareNextPart() {
-    ReadSet.Read read = reads.get(readIndex);
-    if (!(read instanceof ReadSet.RangeRead range)) {
-      return read.hasSameResult(snapshot);
-    }
-    ReadSet.RangeRead current = repetition != null ? repetition : range.startRepetition();
-    boolean isComplete = current.readMore(snapshot, MAX_BYTES_PER_STEP);
-    repetition = isComplete ? null : current;
-    return !isComplete || current.hasSameDigest(range);
+    ReadSet.Comparison current =
+        repetition != null ? repetition : reads.get(readIndex).startComparison(snapshot);
+    Result result = current.compareMore(MAX_BYTES_PER_STEP);
+    repetition = result == Result.UNFINISHED ? current : null;
+    return result != Result.CHANGED;
   }
 }

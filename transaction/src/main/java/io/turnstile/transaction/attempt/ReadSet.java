@@ -5,7 +5,6 @@ import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.sequencer.protocol.KeyHashes;
 import io.turnstile.storage.KeyValueIterator;
-import io.turnstile.transaction.PinnedView;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.snapshot.Keys;
 import io.turnstile.transaction.snapshot.Snapshot;
@@ -18,8 +17,6 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiPredicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -32,12 +29,11 @@ import org.jspecify.annotations.Nullable;
 public final class ReadSet {
   private static final int READ_OVERHEAD_BYTES = 112;
   private static final int MAX_CACHED_VALUE_BYTES = 256 << 10;
-  private static final int READ_SLICE_BYTES = 1 << 20;
   private static final int MAX_RETAINED_READ_COUNT = 4096;
   private static final int MAX_SEARCHED_READ_COUNT = 256;
 
   /** One recorded read. */
-  sealed interface Read {
+  sealed interface Read permits KeyRead, RangeRead, NewRowRead {
     byte[] getFirstKey();
 
     /** Returns the keys on which the result depends, or null if there are none. */
@@ -45,9 +41,36 @@ public final class ReadSet {
       return new KeyRange(getFirstKey(), KeyLayout.getSuccessor(getFirstKey()));
     }
 
-    boolean hasSameResult(Snapshot snapshot);
+    /** Returns the key to which a failed comparison is attributed. */
+    default byte[] getChangedKey() {
+      return getFirstKey();
+    }
+
+    Comparison startComparison(Snapshot snapshot);
 
     void addTo(CommitPlan plan);
+  }
+
+  /** The repetition of one read on another snapshot. */
+  interface Comparison {
+    enum Result {
+      UNFINISHED,
+      UNCHANGED,
+      CHANGED
+    }
+
+    /** Reads about {@code maxBytes} at most. */
+    Result compareMore(long maxBytes);
+  }
+
+  /** A read whose comparison takes one lookup. */
+  sealed interface KeyRead extends Read {
+    boolean hasSameResult(Snapshot snapshot);
+
+    @Override
+    default Comparison startComparison(Snapshot snapshot) {
+      return _ -> hasSameResult(snapshot) ? Comparison.Result.UNCHANGED : Comparison.Result.CHANGED;
+    }
   }
 
   /** A finished read of one key, or of all keys with one prefix, which a marker can stand for. */
@@ -64,7 +87,7 @@ public final class ReadSet {
       return switch (read) {
         case PointRead point -> point.digest() == point.seed();
         case RangeRead scan -> scan.lastKey == null;
-        case ExistenceRead _, RevocableRead _, SnapshotRead _ -> false;
+        case ExistenceRead _, RevocableRead _, SnapshotRead _, NewRowRead _ -> false;
       };
     }
 
@@ -90,7 +113,7 @@ public final class ReadSet {
 
   /** A read of one key. */
   record PointRead(byte[] key, long keyHash, long seed, long digest, byte @Nullable [] cachedValue)
-      implements Read {
+      implements KeyRead {
     @Override
     public byte[] getFirstKey() {
       return key;
@@ -108,7 +131,7 @@ public final class ReadSet {
   }
 
   /** A read of one key in {@code source}, which stays open, so that it needs no digest. */
-  record SnapshotRead(byte[] key, Snapshot source) implements Read {
+  record SnapshotRead(byte[] key, Snapshot source) implements KeyRead {
     @Override
     public byte[] getFirstKey() {
       return key;
@@ -126,7 +149,7 @@ public final class ReadSet {
   }
 
   /** A read that found a key and ignored its value. */
-  record ExistenceRead(byte[] key, long keyHash) implements Read {
+  record ExistenceRead(byte[] key, long keyHash) implements KeyRead {
     @Override
     public byte[] getFirstKey() {
       return key;
@@ -146,7 +169,7 @@ public final class ReadSet {
   /**
    * A read of one key that is validated only until {@link #revokeReadsFrom}. It is never staged.
    */
-  private static final class RevocableRead implements Read {
+  private static final class RevocableRead implements KeyRead {
     private final PointRead point;
     private boolean isRevoked;
 
@@ -182,20 +205,11 @@ public final class ReadSet {
     private final KeyRange range;
     private final boolean isReverse;
     private final long seed;
-
-    /** Selects the entries that must not change; null for all. */
-    private final @Nullable BiPredicate<byte[], byte[]> filter;
-
     private byte @Nullable [] lastKey;
     private boolean isComplete;
     private long digest;
 
-    private RangeRead(
-        KeyRange range,
-        boolean isReverse,
-        long seed,
-        @Nullable BiPredicate<byte[], byte[]> filter) {
-      this.filter = filter;
+    private RangeRead(KeyRange range, boolean isReverse, long seed) {
       this.range = range;
       this.isReverse = isReverse;
       this.seed = seed;
@@ -204,9 +218,7 @@ public final class ReadSet {
 
     /** Records the snapshot's next entry. */
     void addEntry(byte[] key, byte[] value) {
-      if (filter == null || filter.test(key, value)) {
-        digest = digestEntry(digest, key, value);
-      }
+      digest = digestEntry(digest, key, value);
       lastKey = key;
     }
 
@@ -220,16 +232,22 @@ public final class ReadSet {
     }
 
     @Override
-    public boolean hasSameResult(Snapshot snapshot) {
+    public Comparison startComparison(Snapshot snapshot) {
       RangeRead repetition = startRepetition();
-      return repetition.readMore(snapshot, Long.MAX_VALUE) && repetition.hasSameDigest(this);
+      return maxBytes -> {
+        if (!repetition.readMore(snapshot, maxBytes)) {
+          return Comparison.Result.UNFINISHED;
+        }
+        return repetition.digest == digest
+            ? Comparison.Result.UNCHANGED
+            : Comparison.Result.CHANGED;
+      };
     }
 
     /** Returns a new read of the keys that this one has passed. */
-    RangeRead startRepetition() {
+    private RangeRead startRepetition() {
       KeyRange passedRange = getPassedRange();
-      var repetition =
-          new RangeRead(passedRange == null ? range : passedRange, isReverse, seed, filter);
+      var repetition = new RangeRead(passedRange == null ? range : passedRange, isReverse, seed);
       repetition.isComplete = passedRange == null;
       return repetition;
     }
@@ -237,7 +255,7 @@ public final class ReadSet {
     /**
      * Records about {@code maxBytes} of further entries, and returns whether the range has ended.
      */
-    boolean readMore(Snapshot snapshot, long maxBytes) {
+    private boolean readMore(Snapshot snapshot, long maxBytes) {
       if (isComplete) {
         return true;
       }
@@ -258,22 +276,10 @@ public final class ReadSet {
       return true;
     }
 
-    private void readAll(Supplier<Snapshot> snapshot, Runnable cancellationCheck) {
-      while (!readMore(snapshot.get(), READ_SLICE_BYTES)) {
-        cancellationCheck.run();
-      }
-    }
-
-    boolean hasSameDigest(RangeRead other) {
-      return digest == other.digest;
-    }
-
     @Override
     public void addTo(CommitPlan plan) {
       KeyRange passedRange = getPassedRange();
-      if (filter != null && Arrays.equals(range.end(), KeyLayout.getSuccessor(range.start()))) {
-        plan.addPointRead(range.start(), KeyHashes.hashKey(range.start()));
-      } else if (passedRange != null) {
+      if (passedRange != null) {
         plan.addRangeRead(passedRange);
       }
     }
@@ -369,15 +375,18 @@ public final class ReadSet {
   }
 
   private static boolean isValueRead(Read read) {
-    return !(read instanceof ExistenceRead)
-        && !(read instanceof RangeRead scan && scan.filter != null);
+    return !(read instanceof ExistenceRead) && !(read instanceof NewRowRead);
   }
 
   /** Returns the keys whose values the reads from {@code fromIndex} on depend on. */
   List<KeyRange> getPassedRanges(int fromIndex) {
     return getReadsFrom(fromIndex).stream()
         .filter(read -> !(read instanceof ExistenceRead))
-        .map(Read::getPassedRange)
+        .flatMap(
+            read ->
+                read instanceof NewRowRead rows
+                    ? Stream.of(rows.getPassedRange(), rows.findNewRowRange())
+                    : Stream.of(read.getPassedRange()))
         .filter(Objects::nonNull)
         .toList();
   }
@@ -455,28 +464,9 @@ public final class ReadSet {
   }
 
   RangeRead startRangeRead(KeyRange range, boolean isReverse) {
-    var read = new RangeRead(range, isReverse, seed, null);
+    var read = new RangeRead(range, isReverse, seed);
     addRead(read);
     return read;
-  }
-
-  /** See {@link PinnedView#trackEntries}. */
-  void addFilteredRead(
-      Snapshot pinned,
-      Snapshot current,
-      KeyRange range,
-      BiPredicate<byte[], byte[]> filter,
-      Runnable cancellationCheck) {
-    var read = new RangeRead(range, false, seed, filter);
-    read.readAll(() -> pinned, cancellationCheck);
-    if (!pinned.equals(current)) {
-      RangeRead repetition = read.startRepetition();
-      repetition.readAll(() -> current, cancellationCheck);
-      if (!repetition.hasSameDigest(read)) {
-        throw TransactionException.createReadConflict(Keys.getRelationId(range.start()));
-      }
-    }
-    addRead(read);
   }
 
   /** Returns whether a point read of that key returned something other than {@code value}. */
@@ -530,8 +520,9 @@ public final class ReadSet {
         addRead(uncached);
         retainedCount++;
       } else if (read instanceof RevocableRead
+          || read instanceof NewRowRead
           || (read instanceof RangeRead scan
-              && !(scan.isComplete && scan.filter == null && Keys.isPrefixRange(scan.range)))) {
+              && !(scan.isComplete && Keys.isPrefixRange(scan.range)))) {
         addRead(read);
       } else {
         removed.add(new PrefixRead(read));
@@ -560,13 +551,15 @@ public final class ReadSet {
     return reads.subList(Math.min(index, reads.size()), reads.size());
   }
 
-  private void addRead(Read read) {
+  void addRead(Read read) {
     reads.add(read);
     heapBytes += estimateHeapBytes(read);
   }
 
   private static long estimateHeapBytes(Read read) {
-    return READ_OVERHEAD_BYTES + (read instanceof RangeRead ? 3L : 1L) * read.getFirstKey().length;
+    return READ_OVERHEAD_BYTES
+        + (read instanceof KeyRead ? 1L : 3L) * read.getFirstKey().length
+        + (read instanceof NewRowRead rows ? rows.estimateExemptKeyBytes() : 0);
   }
 
   private static long digestValue(long seed, byte @Nullable [] value) {

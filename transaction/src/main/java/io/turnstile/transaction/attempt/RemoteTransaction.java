@@ -69,6 +69,7 @@ public final class RemoteTransaction {
   private @Nullable ReadFootprint lastSubmittedReads;
   private volatile boolean hasSequencerState;
   private volatile boolean hasYielded;
+  private volatile boolean wasDeadlockVictim;
   private volatile boolean isReleased;
   private volatile boolean isLockWaitCanceled;
   private volatile boolean hasUnconfirmedRelease;
@@ -170,7 +171,8 @@ public final class RemoteTransaction {
                 shouldWait,
                 KeyHashes.ofKeys(earlierKeys),
                 kind,
-                KeyHashes.ofRelations(keys)))
+                KeyHashes.ofRelations(keys),
+                0))
         .thenApply(
             grant -> {
               keyLocks.addGranted(hashes, kind, grant.epoch());
@@ -218,7 +220,8 @@ public final class RemoteTransaction {
                             true,
                             KeyHashes.NONE,
                             lock.kind(),
-                            lock.relations()),
+                            lock.relations(),
+                            0),
                         Optional.of(firstEpoch.orElse(grant.epoch())),
                         result);
                   } else {
@@ -231,6 +234,25 @@ public final class RemoteTransaction {
       // The cancellation may have reached the sequencer between two parts.
       cancelLockWait();
     }
+  }
+
+  boolean wasDeadlockVictim() {
+    return wasDeadlockVictim;
+  }
+
+  /** See {@link Operation.Lock#firstAttemptId}. A commit cannot carry that. */
+  CompletableFuture<Void> inheritAge(long firstAttemptId) {
+    return submit(
+            new Operation.Lock(
+                id,
+                0,
+                KeyHashes.NONE,
+                true,
+                KeyHashes.NONE,
+                LockKind.SPECULATIVE,
+                KeyHashes.NONE,
+                firstAttemptId))
+        .thenAccept(_ -> {});
   }
 
   /** Locks those of {@code keys} that are free, without a reply. False if it has no other lock. */
@@ -291,7 +313,10 @@ public final class RemoteTransaction {
     }
   }
 
-  /** Afterward {@link #getRequiredPosition} includes the last write to each locked candidate. */
+  /**
+   * Afterward {@link #getRequiredPosition} includes the last write to each locked or changed
+   * candidate.
+   */
   CompletableFuture<Transaction.Selection> lockAvailable(
       List<byte[]> candidateKeys, int count, long snapshotPosition) {
     KeyHashes candidates = KeyHashes.ofKeys(candidateKeys);
@@ -609,6 +634,7 @@ public final class RemoteTransaction {
   private Outcome throwIfLockFailed(Outcome outcome) {
 
     if (outcome instanceof Outcome.Deadlock) {
+      wasDeadlockVictim = true;
       throw new TransactionException(Reason.DEADLOCK, "deadlock detected");
     }
     if (outcome instanceof Outcome.LocksLost) {

@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,7 @@ public final class ContendedStatements {
   /** A row whose readers usually go on to write it, and have lost conflicts on it. */
   private record HotRow(int score, long lastWriteNanos) {}
 
-  private record StagedLoss(LostAttempts attempts, long timeNanos) {}
+  private record StagedLoss(LostAttempts attempts, int valuesHash, long timeNanos) {}
 
   private final Clock clock;
 
@@ -54,8 +55,18 @@ public final class ContendedStatements {
     retainedLosses.setLostAttempts(history, attempts);
   }
 
+  void setDeadlockVictim(ConflictHistory history, long firstAttemptId, Set<Long> statementIds) {
+    history.setDeadlockVictim(
+        new ConflictHistory.DeadlockVictim(
+            firstAttemptId, statementIds, clock.getMonotonicNanos()));
+  }
+
   /** An attempt that begins over a minute after its client's last loss is not a retry. */
   void removeExpiredLosses(ConflictHistory history) {
+    ConflictHistory.DeadlockVictim victim = history.getDeadlockVictim();
+    if (victim != null && clock.getMonotonicNanos() - victim.lastFailureNanos() > LIFETIME_NANOS) {
+      history.setDeadlockVictim(null);
+    }
     if (history.getLostAttempts().count() > 0
         && clock.getMonotonicNanos() - history.getLastLossNanos() > LIFETIME_NANOS) {
       setLostAttempts(history, LostAttempts.NONE);
@@ -77,13 +88,18 @@ public final class ContendedStatements {
     hotRowCount = hotRowsByStatement.values().stream().mapToInt(Map::size).sum();
   }
 
-  void addStagedLoss(long statementId, LostAttempts attempts) {
-    stagedLosses.put(statementId, new StagedLoss(attempts, clock.getMonotonicNanos()));
+  void addStagedLoss(long statementId, int valuesHash, LostAttempts attempts) {
+    stagedLosses.put(statementId, new StagedLoss(attempts, valuesHash, clock.getMonotonicNanos()));
   }
 
-  LostAttempts removeStagedLoss(long statementId) {
-    StagedLoss loss = stagedLosses.isEmpty() ? null : stagedLosses.remove(statementId);
-    return loss == null ? LostAttempts.NONE : loss.attempts();
+  /** An execution with other values can be small, and is no retry. */
+  LostAttempts removeStagedLoss(long statementId, IntSupplier valuesHash) {
+    StagedLoss loss = stagedLosses.isEmpty() ? null : stagedLosses.get(statementId);
+    return (loss != null
+            && loss.valuesHash() == valuesHash.getAsInt()
+            && stagedLosses.remove(statementId, loss))
+        ? loss.attempts()
+        : LostAttempts.NONE;
   }
 
   Set<byte[]> findHotKeys(long statementId, KeyRange range) {

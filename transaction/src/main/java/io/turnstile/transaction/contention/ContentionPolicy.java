@@ -11,7 +11,9 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Decides which locks one attempt takes without being asked. There is one rule: it locks what
@@ -31,8 +33,11 @@ public final class ContentionPolicy {
   private final Map<byte[], Long> statementIdsByLockedKey = new TreeMap<>(Arrays::compareUnsigned);
   private volatile boolean isRetry;
   private volatile boolean canWaitForRetryLocks = true;
+  private volatile IntSupplier valuesHash = () -> 0;
   private OptionalLong stagingStatementId = OptionalLong.empty();
+  private int stagingValuesHash;
   private boolean shouldIgnoreReadProtections;
+  private volatile OptionalLong firstAttemptId = OptionalLong.empty();
 
   public ContentionPolicy(ContendedStatements statements, ConflictHistory conflicts) {
     this.statements = statements;
@@ -45,7 +50,7 @@ public final class ContentionPolicy {
     if (isRetry) {
       return Optional.empty();
     }
-    LostAttempts staged = statements.removeStagedLoss(statementId);
+    LostAttempts staged = statements.removeStagedLoss(statementId, valuesHash);
     if (staged.count() > conflicts.getLostAttempts().count()) {
       statements.setLostAttempts(conflicts, staged);
     }
@@ -55,6 +60,37 @@ public final class ContentionPolicy {
     }
     isRetry = true;
     return Optional.of(attempts);
+  }
+
+  /** Returns the ID of the first attempt that has lost a deadlock, at most once; usually none. */
+  public OptionalLong recognizeDeadlockRetry(long statementId) {
+    ConflictHistory.DeadlockVictim victim = conflicts.getDeadlockVictim();
+    if (victim == null
+        || firstAttemptId.isPresent()
+        || !victim.statementIds().contains(statementId)) {
+      return OptionalLong.empty();
+    }
+    firstAttemptId = OptionalLong.of(victim.firstAttemptId());
+    return firstAttemptId;
+  }
+
+  /** Lets the next retry keep the age. Precedes {@link #recordLoss} or {@link #endAttempt}. */
+  public void recordAge(
+      long transactionId,
+      Supplier<Set<Long>> statementIds,
+      boolean isDeadlock,
+      boolean isConflict) {
+    if (isDeadlock || (isConflict && firstAttemptId.isPresent())) {
+      statements.setDeadlockVictim(
+          conflicts, firstAttemptId.orElse(transactionId), statementIds.get());
+    } else if (firstAttemptId.isPresent()) {
+      conflicts.setDeadlockVictim(null);
+    }
+  }
+
+  /** {@code hash} hashes the literals and parameters of the running statement. */
+  public void setValuesHash(IntSupplier hash) {
+    valuesHash = hash;
   }
 
   public boolean isRetry() {
@@ -106,7 +142,10 @@ public final class ContentionPolicy {
   }
 
   public synchronized void recordStaging(long statementId) {
-    stagingStatementId = OptionalLong.of(stagingStatementId.orElse(statementId));
+    if (stagingStatementId.isEmpty()) {
+      stagingStatementId = OptionalLong.of(statementId);
+      stagingValuesHash = valuesHash.getAsInt();
+    }
   }
 
   /** Another transaction changed a key that this one read in the statement, and wrote or locked. */
@@ -124,7 +163,8 @@ public final class ContentionPolicy {
         (isSameTransaction ? earlier : LostAttempts.NONE)
             .add(loss, canWaitForRetryLocks, conflicts.getLockablePredicate());
     statements.setLostAttempts(conflicts, attempts);
-    stagingStatementId.ifPresent(statementId -> statements.addStagedLoss(statementId, attempts));
+    stagingStatementId.ifPresent(
+        statementId -> statements.addStagedLoss(statementId, stagingValuesHash, attempts));
   }
 
   /** Passes on the evidence of an attempt that had no conflict. */
