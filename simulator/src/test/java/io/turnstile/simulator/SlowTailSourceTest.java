@@ -22,6 +22,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class SlowTailSourceTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(45);
 
+  /** For the set-up only. The clients write about 21 records a second, depending on the seed. */
+  private static final Duration PURGE_TIMEOUT = Duration.ofMinutes(2);
+
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(
@@ -117,7 +120,7 @@ final class SlowTailSourceTest {
     getReplica().killProcess();
     simulation.runUntil(
         () -> getLog(leader).getLastBounds().start().position().isAfter(oldPosition.plus(1000)),
-        TIMEOUT);
+        PURGE_TIMEOUT);
     getReplica().startProcess();
   }
 
