@@ -15,7 +15,7 @@ Only the chosen ones were built. The others were rejected by reasoning.
 
 | Question | Rejected | Chosen |
 |---|---|---|
-| How to log a statement | A new entry type: it waits for `finalize`, and needs its own path through savepoints and stages | A row change of a table that no publication has. 0.4.0 skips it and counts its LSN, so both releases send the same LSNs. |
+| How to log a statement | A new entry type: it needs its own path through savepoints and stages | A row change of a table that no publication has. 0.4.0 would skip it and count its LSN, but like every new record it waits for `finalize`. |
 | Whether a name existed at the stream's position | Matching the present ID, which skips the backlog of a recreated publication. A creation position in the catalog, which a transaction does not know before its commit, and old publications lack. Failing at the creation event, which is too late. | Read ahead to the first entry with that name. It also works on the log of 0.4.0. |
 | When to read ahead | At every start, which reads a whole backlog twice if a publication is idle | Only when a change of one of its present tables is about to be omitted, or the catalog lacks the name; at most once for each name and stream. A delivered change settles its names without it. |
 | A drop and a creation in one transaction | Always an error, which breaks migrations that work | An error only if the transaction changed rows in between, and changed one of the publication's tables at all. Each event has the transaction's change count. |
@@ -28,6 +28,6 @@ The change count first came from the commit's row counts alone. Those include th
 
 ## Limits
 
-- For commits through a node of 0.4.0, only the net writes of a publication's key are known. A drop that such a transaction hides stays
+- For commits under cluster version 1, only the net writes of a publication's key are known. A drop that such a transaction hides stays
   unnoticed, and its `SET (publish)` looks like a creation, which can give a needless `42704` to a stream that starts before it.
 - A stream starts with a scan of the catalog's tables.

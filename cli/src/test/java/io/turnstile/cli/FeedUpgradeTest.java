@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What this release logs for the feed without the version gate, beside the real previous one. */
+/** The feed of this release beside that of the real previous one. */
 final class FeedUpgradeTest {
   @RegisterExtension final TestCluster testCluster = new TestCluster();
 

@@ -1,6 +1,7 @@
 package io.turnstile.sql.ddl;
 
 import io.turnstile.log.RowChanges;
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
@@ -97,7 +98,7 @@ final class PublicationChanges {
     int options =
         (truncate.isCascade() ? RowChange.CASCADE : 0)
             | (truncate.shouldRestartIdentity() ? RowChange.RESTART_IDENTITY : 0);
-    boolean isFirst = true;
+    boolean isFirst = editor.isActive(ClusterVersion.SECOND);
     for (TableDefinition table : tables) {
       isFirst &= !tryLogTruncation(table, options | (isFirst ? RowChange.STARTS_STATEMENT : 0));
     }
@@ -177,6 +178,9 @@ final class PublicationChanges {
 
   /** Precedes every write of a publication's key, which a reader would otherwise interpret. */
   private void logEvent(Publication publication, String oldName, String newName) {
+    if (!editor.isActive(ClusterVersion.SECOND)) {
+      return;
+    }
     List<Long> relationIds =
         oldName.isEmpty() || oldName.equals(newName)
             ? List.of()

@@ -1,6 +1,7 @@
 package io.turnstile.sql.ddl;
 
 import io.turnstile.log.RowChanges;
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
@@ -94,6 +95,11 @@ public final class SchemaEditor {
     // The statement's own checker is created with its user.
     var _ = getChecker();
     context.runAsOwner(Acl.readOwner(transaction, table), action);
+  }
+
+  /** Returns whether the cluster has finalized the upgrade to {@code version}. */
+  boolean isActive(ClusterVersion version) {
+    return services.transactionManager().getVersionGate().isActive(version);
   }
 
   ExecutionContext getContext() {

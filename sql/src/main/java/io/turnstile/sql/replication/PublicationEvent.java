@@ -12,8 +12,8 @@ import java.util.Optional;
 
 /**
  * A statement that creates, replaces, renames or drops a publication. It is logged as an insertion
- * into a table that no publication has, so it keeps its order among the row changes, staged or not,
- * and a stream of release 0.4.0 skips it. Declaration order is the format.
+ * into a table that no publication has, so it keeps its order among the row changes, staged or not.
+ * It is written from cluster version 2 on. Declaration order is the format.
  *
  * @param oldName empty for a creation
  * @param newName empty for a drop

@@ -27,7 +27,7 @@ public record RowChange(
   public static final int CASCADE = 1;
   public static final int RESTART_IDENTITY = 2;
 
-  /** Marks the first logged table of a {@code TRUNCATE}. Release 0.4.0 ignores and omits it. */
+  /** Marks the first logged table of a {@code TRUNCATE}. Written from cluster version 2 on. */
   public static final int STARTS_STATEMENT = 16;
 
   private static final int HAS_OLD_ROW = 4;
