@@ -6,6 +6,8 @@ A cutover must compare every row, lose no acknowledged write, and stop writes fo
 
 ## Decisions
 
+These are those of 0.4.0. [The state machine](cutover-state-machine.md) and [the proof of equality](cutover-equality.md) have replaced some.
+
 | Question | Options | Choice |
 |---|---|---|
 | When to compare | In the pause; after it; before it, at another barrier | Before. PostgreSQL exports a snapshot, the subscription stops at its LSN until Turnstile's snapshot is open, and no writer notices. The changes after it are not compared, but a missing or duplicate row stops the subscription. PostgreSQL's subscriber cannot stop at an LSN, so the way back compares the pause's snapshots afterwards. |

@@ -9,4 +9,6 @@ writes" and exited with 0, although all tables were read-only.
 
 **Fix.** If PostgreSQL follows and all its tables are read-only in Turnstile, the command exits with 1 and names `cutover --back`.
 
-**Test.** `MigrateCommandTest.cutoverRefusesToContinueAnInterruptedCutoverBack`.
+Since the [stored state](../cutover-state-machine.md), it undoes the interrupted return instead, so that its report is true.
+
+**Test.** `CutoverFaultTest.abandonedReturnKeepsAnOperatorsReadOnlyTable`.

@@ -27,6 +27,7 @@ with PostgreSQL 15 and 18, and 120 kills in and around the pauses, none of over 
 transaction that has called `nextval` delays the cutover as a writer does. The user must own the sequences.
 
 **Not covered.** A sequence with `CYCLE`, which repeats values anyway, and one that is created on the following side, until the next cutover.
+[A later fix](fence-accepted-writes.md) closes most of these.
 
 **Tests.** `MigrateCommandTest.onlyTheSideThatAcceptsWritesReturnsSequenceValues`,
 `SequenceFenceTest.failedCallsOnAnExhaustedSequenceDoNotConflictWithItsRestart`.

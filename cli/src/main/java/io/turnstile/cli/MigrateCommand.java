@@ -3,7 +3,6 @@ package io.turnstile.cli;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.subscriber.migration.Cutover;
-import io.turnstile.subscriber.migration.CutoverBack;
 import io.turnstile.subscriber.migration.CutoverOptions;
 import io.turnstile.subscriber.migration.Migration;
 import io.turnstile.subscriber.migration.MigrationCheck;
@@ -117,8 +116,8 @@ final class MigrateCommand {
     runCommand(
         databases,
         isBack
-            ? migration -> new CutoverBack(migration, options).run()
-            : migration -> new Cutover(migration, options).run(reverseAddress));
+            ? migration -> Cutover.moveToPostgres(migration, options)
+            : migration -> Cutover.moveToTurnstile(migration, options, reverseAddress));
   }
 
   private static ConnectionString parseConnection(String name, @Nullable String argument) {

@@ -202,7 +202,10 @@ final class MigrateCommandTest {
       Process process = builder.start();
       try {
         waitUntil(
-            "the first table is fenced", () -> !query(source, "SELECT FROM pg_trigger").isEmpty());
+            "the first table is fenced",
+            () ->
+                !query(source, "SELECT FROM pg_trigger WHERE tgname = 'turnstile_migration'")
+                    .isEmpty());
       } finally {
         process.destroyForcibly().onExit().join();
       }
@@ -212,20 +215,6 @@ final class MigrateCommandTest {
     }
     assertThat(runMigration("cutover").assertSuccess()).contains("All 3 rows", "keeps the rows");
     assertThat(query(target, "SELECT FROM pg_publication")).isEmpty();
-  }
-
-  @Test
-  void cutoverRefusesToContinueAnInterruptedCutoverBack() throws Exception {
-    runMigration("start").assertSuccess();
-    runMigration("cutover", "--reverse").assertSuccess();
-    // This is the state of a 'cutover --back' that was killed in its pause.
-    Queries.execute(target, "ALTER TABLE app.t READ ONLY");
-
-    CommandResult result = runMigration("cutover");
-
-    assertThat(result.output()).contains("--back").doesNotContain("Turnstile accepts writes");
-    assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
-    runMigration("cutover", "--back").assertSuccess();
   }
 
   @Test

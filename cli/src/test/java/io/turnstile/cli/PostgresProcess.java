@@ -21,8 +21,12 @@ final class PostgresProcess implements AutoCloseable {
   private final int port = LocalCluster.findFreeBasePort(1);
 
   PostgresProcess(Path directory) throws Exception {
+    this(directory, findBinaryDirectory());
+  }
+
+  PostgresProcess(Path directory, Path binaryDirectory) throws Exception {
     this.directory = directory;
-    binaryDirectory = findBinaryDirectory();
+    this.binaryDirectory = binaryDirectory;
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
     runProgram(
         "initdb",
@@ -41,6 +45,10 @@ final class PostgresProcess implements AutoCloseable {
         TestCluster.requireProgram(
                 "ls -d ${POSTGRES_BIN:-/usr/lib/postgresql/*/bin} | sort -V | tail -n 1 | grep .")
             .strip());
+  }
+
+  static Path findVersion18BinaryDirectory() throws Exception {
+    return Path.of(TestCluster.requireProgram("ls -d \"$POSTGRES_18_BIN\"").strip());
   }
 
   int getPort() {

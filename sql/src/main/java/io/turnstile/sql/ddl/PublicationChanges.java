@@ -6,6 +6,8 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.MigrationObjects;
+import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.Publication;
 import io.turnstile.sql.catalog.Publications;
 import io.turnstile.sql.catalog.TableDefinition;
@@ -36,13 +38,13 @@ final class PublicationChanges {
       case SchemaStatement.CreatePublication create -> createPublication(create);
       case SchemaStatement.AlterPublicationTables alter -> alterTables(alter);
       case SchemaStatement.AlterPublicationOperations alter -> {
-        Publication old = Publications.getPublication(transaction, alter.name());
+        Publication old = getUnlockedPublication(alter.name());
         logEvent(old, old.name(), old.name());
         replacePublication(
             new Publication(old.name(), old.id(), old.hasAllTables(), alter.operations()));
       }
       case SchemaStatement.RenamePublication rename -> {
-        Publication old = Publications.getPublication(transaction, rename.name());
+        Publication old = getUnlockedPublication(rename.name());
         requireFreeName(rename.newName());
         logEvent(old, old.name(), rename.newName());
         transaction.delete(Publications.encodeKey(old.name()));
@@ -61,12 +63,13 @@ final class PublicationChanges {
   }
 
   /** Returns the replication of a new table. Its read conflicts with a new publication. */
-  TableReplication createInitialReplication() {
+  TableReplication createInitialReplication(ObjectName name) {
     return new TableReplication(
         TableReplication.Identity.DEFAULT,
         "",
         Publications.listPublications(transaction).stream()
             .filter(Publication::hasAllTables)
+            .filter(_ -> MigrationObjects.isApplicationTable(name))
             .toList(),
         false);
   }
@@ -122,12 +125,12 @@ final class PublicationChanges {
             create.name(), editor.allocateId(), create.hasAllTables(), create.operations());
     logEvent(publication, "", create.name());
     Publications.putPublication(transaction, publication);
-    (create.hasAllTables() ? catalog.listTables() : getTables(create.tableNames()))
+    (create.hasAllTables() ? listApplicationTables() : getTables(create.tableNames()))
         .forEach(table -> addTable(publication, table));
   }
 
   private void alterTables(SchemaStatement.AlterPublicationTables alter) {
-    Publication publication = Publications.getPublication(transaction, alter.name());
+    Publication publication = getUnlockedPublication(alter.name());
     if (publication.hasAllTables()) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -196,6 +199,17 @@ final class PublicationChanges {
       throw new SqlException(
           SqlState.DUPLICATE_OBJECT, "publication \"" + name + "\" already exists");
     }
+  }
+
+  private Publication getUnlockedPublication(String name) {
+    MigrationObjects.requireUnlockedPublication(catalog, name);
+    return Publications.getPublication(transaction, name);
+  }
+
+  private List<TableDefinition> listApplicationTables() {
+    return catalog.listTables().stream()
+        .filter(table -> MigrationObjects.isApplicationTable(table.fullName()))
+        .toList();
   }
 
   private List<TableDefinition> getTables(List<QualifiedName> names) {

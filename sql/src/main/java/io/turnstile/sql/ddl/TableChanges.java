@@ -65,7 +65,7 @@ final class TableChanges {
 
     TableDefinition emptyTable =
         TableDefinition.createEmpty(name, editor.allocateId())
-            .withReplication(new PublicationChanges(editor).createInitialReplication());
+            .withReplication(new PublicationChanges(editor).createInitialReplication(name));
     new OwnerChanges(editor).addObject(emptyTable);
     List<TableAction> actions = new ArrayList<>();
     List<ColumnDefinition> definitions = new ArrayList<>();

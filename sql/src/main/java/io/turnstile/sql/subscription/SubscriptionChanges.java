@@ -6,6 +6,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.InternalTransactions;
+import io.turnstile.sql.catalog.MigrationObjects;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.transaction.Transaction;
@@ -146,6 +147,11 @@ final class SubscriptionChanges {
             }
           }
           for (SubscribedTable.Source source : addedSources.values()) {
+            if (subscription.name().equals(MigrationObjects.NAME)) {
+              // Only the cutover lets this side accept writes.
+              TableDefinition target = ReplicaTransaction.getTarget(catalog, source);
+              catalog.putEntry(target.withReplication(target.replication().withReadOnly(true)));
+            }
             store.putTable(
                 transaction,
                 resolveTable(transaction, source, refresh.shouldCopyData()),

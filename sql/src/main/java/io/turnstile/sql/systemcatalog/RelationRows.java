@@ -3,6 +3,7 @@ package io.turnstile.sql.systemcatalog;
 import io.turnstile.sql.access.Securable;
 import io.turnstile.sql.catalog.ColumnDefinition;
 import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.SchemaObject;
 import io.turnstile.sql.catalog.SequenceDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.ViewDefinition;
@@ -52,6 +53,7 @@ final class RelationRows {
         // PostgreSQL enforces foreign keys with triggers, and clients look for them only if there
         // are any.
         row.set("relchecks", table.checks().size())
+            .set("relfilenode", SchemaObject.toOid(table.getPrimaryIndex().relationId()))
             .set("relreplident", String.valueOf(table.replication().identity().getCode()))
             .set(
                 "relhasindex",

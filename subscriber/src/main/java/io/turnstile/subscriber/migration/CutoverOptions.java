@@ -1,6 +1,8 @@
 package io.turnstile.subscriber.migration;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
@@ -12,6 +14,13 @@ import java.util.function.LongSupplier;
 public record CutoverOptions(Duration maxPause, Duration timeout, boolean shouldCompareRows) {
   /** The pause begins only while the stream is at most this far behind. */
   private static final Duration MAX_LAG = Duration.ofSeconds(1);
+
+  /** A short {@code timeout} must not leave both sides closed after one lost connection. */
+  private static final Duration MIN_RECOVERY_TIMEOUT = Duration.ofSeconds(10);
+
+  Deadline startRecoveryTimeout() {
+    return Deadline.startTimeout(Collections.max(List.of(timeout, MIN_RECOVERY_TIMEOUT)));
+  }
 
   Deadline startTimeout() {
     return Deadline.startTimeout(timeout);

@@ -2,15 +2,16 @@ package io.turnstile.subscriber.migration;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.catalog.MigrationObjects;
 import io.turnstile.sql.type.UnsignedValues;
 import io.turnstile.subscriber.source.ConnectionString;
 import io.turnstile.subscriber.source.SqlConnection;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -23,12 +24,22 @@ import java.util.stream.Collectors;
  */
 public final class Migration implements AutoCloseable {
   /** Of the publications, subscriptions and slots in both directions, and of the fence's schema. */
-  static final String NAME = "turnstile_migration";
+  static final String NAME = MigrationObjects.NAME;
 
-  /** Another database of the same PostgreSQL can have a subscription with this name. */
-  private static final String SUBSCRIPTION =
-      "pg_subscription WHERE subname = '%s' AND subdbid = (SELECT oid FROM pg_database WHERE datname = current_database())"
-          .formatted(NAME);
+  /** Of the advisory lock that a command holds in PostgreSQL. */
+  static final String LOCK_KEY = "hashtext('%s')".formatted(NAME);
+
+  /** The catalog also has the subscriptions of PostgreSQL's other databases. */
+  static final String DATABASE_SUBSCRIPTIONS =
+      "pg_subscription WHERE subdbid = (SELECT oid FROM pg_database WHERE datname = current_database())";
+
+  static final String SUBSCRIPTION =
+      "%s AND subname = '%s'".formatted(DATABASE_SUBSCRIPTIONS, NAME);
+  static final String PUBLICATION = "pg_publication WHERE pubname = '%s'".formatted(NAME);
+  static final String SUBSCRIBED_TABLES =
+      "c.oid IN (SELECT srrelid FROM pg_subscription_rel WHERE srsubid IN (SELECT oid FROM %s))"
+          .formatted(SUBSCRIPTION);
+  static final String SLOT = "pg_replication_slots WHERE slot_name = '%s'".formatted(NAME);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(500);
@@ -37,21 +48,35 @@ public final class Migration implements AutoCloseable {
   private final Server turnstile;
   private final PrintWriter output;
 
+  /** Selects the sessions of this command that have requested PostgreSQL's lock. */
+  private final List<String> ownSessionConditions = new CopyOnWriteArrayList<>();
+
   public Migration(ConnectionString source, ConnectionString target, PrintWriter output) {
-    postgres = new Server(source, "PostgreSQL", Migration::lockMigration);
+    postgres = new Server(source, "PostgreSQL", this::lockMigration);
     turnstile = new Server(target, "Turnstile", Migration::requireTurnstile);
     this.output = output;
   }
 
-  /** The lock also proves that the session of an interrupted command can commit nothing more. */
-  private static void lockMigration(SqlConnection session) {
+  /**
+   * Excludes other commands. PostgreSQL may not have noticed that an earlier session of this one
+   * has lost its connection, and the keepalives limit that time for a command on a lost machine.
+   */
+  private void lockMigration(SqlConnection session) {
     if (session.isTurnstile()) {
       throw new MigrationException("--source is Turnstile; expected PostgreSQL, also with --back");
     }
+    ownSessionConditions.add(
+        session.queryValue(
+            """
+            SELECT format('(pid, backend_start) = (%s, %L)', pid, backend_start)
+            FROM pg_stat_activity WHERE pid = pg_backend_pid()"""));
     try {
       session.execute(
-          "SET lock_timeout = '5s'; SELECT pg_advisory_lock(hashtext('%s')); SET lock_timeout = 0"
-              .formatted(NAME));
+          """
+          SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND (%s);
+          SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4;
+          SET lock_timeout = '5s'; SELECT pg_advisory_lock(%s); SET lock_timeout = 0"""
+              .formatted(String.join(" OR ", ownSessionConditions), LOCK_KEY));
     } catch (SqlException e) {
       throw e.getState() == SqlState.LOCK_NOT_AVAILABLE
           ? new MigrationException("another migrate command is running on this database")
@@ -92,51 +117,12 @@ public final class Migration implements AutoCloseable {
     return Set.copyOf(turnstile.listRelations("c.oid IN (SELECT relid FROM pg_read_only_tables)"));
   }
 
-  /**
-   * Runs {@code cutover}. After a failure, {@code abandonment} restores the old side and the
-   * failure is thrown, unless it returns false because the cutover was decided all the same.
-   */
-  void runOrAbandon(
-      Runnable cutover, BooleanSupplier abandonment, Duration timeout, String restoredState) {
-    try {
-      cutover.run();
-    } catch (RuntimeException failure) {
-      var isAbandoned = new AtomicBoolean();
-      try {
-        repeatUntilDone(
-            Deadline.startTimeout(timeout), () -> isAbandoned.set(abandonment.getAsBoolean()));
-      } catch (SqlException e) {
-        throw new MigrationException(
-            "%s; writes can be stopped on both sides until you repeat the command, because of: %s"
-                .formatted(failure.getMessage(), e.getMessage()));
-      }
-      if (isAbandoned.get()) {
-        printLine("The cutover is abandoned. " + restoredState);
-        throw failure;
-      }
-    }
-  }
-
-  /** Fails unless the stream from {@code from} has all its tables, and they fit into {@code to}. */
-  List<String> requireMatchingTables(Server from, Server to) {
-    List<String> published =
-        from
-            .queryRows(
-                "SELECT schemaname, tablename FROM pg_publication_tables WHERE pubname = '%s'"
-                    .formatted(NAME))
-            .stream()
-            .map(Server::formatName)
-            .toList();
-    List<String> problems = new ArrayList<>(from.listObjectsMissingFrom(to));
-    List<String> tables = List.copyOf(from.listColumnsByTable().keySet());
-    tables.stream()
-        .filter(table -> !published.contains(table))
-        .forEach(table -> problems.add("table " + table + " is not in publication " + NAME));
-    if (!problems.isEmpty()) {
-      throw new MigrationException(
-          "the schema has changed in " + from.getName() + ": " + String.join("; ", problems));
-    }
-    return tables;
+  /** Returns the tables whose initial copy the subscription of {@code server} has finished. */
+  static Set<String> listCopiedTables(Server server) {
+    return Set.copyOf(
+        server.listRelations(
+            "c.oid IN (SELECT srrelid FROM pg_subscription_rel WHERE srsubstate = 'r' AND srsubid IN (SELECT oid FROM %s))"
+                .formatted(SUBSCRIPTION)));
   }
 
   /** Returns an LSN after every transaction that PostgreSQL has flushed. */
@@ -151,6 +137,7 @@ public final class Migration implements AutoCloseable {
             .formatted(SUBSCRIPTION, UnsignedValues.formatLsn(lsn)));
   }
 
+  /** Returns an empty string if Turnstile's subscription has no error. */
   String readSubscriptionError() {
     return turnstile.queryValue(
         "SELECT error FROM pg_stat_subscription WHERE subname = '%s'".formatted(NAME));
@@ -186,6 +173,13 @@ public final class Migration implements AutoCloseable {
               step.run();
               return true;
             });
+  }
+
+  /** Like {@link #repeatUntilDone}, and returns the result of the call that has succeeded. */
+  static boolean repeatUntilResult(Deadline deadline, BooleanSupplier step) {
+    var result = new AtomicBoolean();
+    repeatUntilDone(deadline, () -> result.set(step.getAsBoolean()));
+    return result.get();
   }
 
   static boolean isTransient(SqlException failure) {

@@ -103,7 +103,7 @@ public final class MigrationCheck {
     addProblemIf(
         "current_setting('max_wal_senders')::int - (SELECT count(*) FROM pg_stat_replication) < 2",
         "max_wal_senders leaves fewer than 2 free senders");
-    if (new PostgresFence(postgres).isClosed()) {
+    if (PostgresFence.isClosed(postgres)) {
       problems.add("this database has already moved to a Turnstile cluster");
     }
     addProblemIf("pg_is_in_recovery()", "the source is a standby");
@@ -130,6 +130,11 @@ public final class MigrationCheck {
               SELECT FROM pg_attribute a WHERE a.attrelid = c.oid AND a.attgenerated <> ''
                 AND a.attnum = ANY (i.indkey[0:i.indnkeyatts - 1])))""",
         "needs a primary key without generated columns, or REPLICA IDENTITY FULL; its updates cannot otherwise be replicated");
+    addTableProblems(
+        """
+        current_setting('server_version_num')::int >= 180000 AND c.relreplident = 'f'
+          AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped)""",
+        "has a generated column, so it needs a primary key or an index instead of REPLICA IDENTITY FULL; PostgreSQL would reject its updates");
     addTableProblems("c.relpersistence = 'u'", "is unlogged, so its changes cannot be read");
     addTableProblems("NOT pg_has_role(c.relowner, 'USAGE')", "belongs to another user");
     postgres
@@ -145,6 +150,12 @@ public final class MigrationCheck {
       migration.printLine(
           "Notice: PostgreSQL sorts text by " + collation + ", and Turnstile by code point");
     }
+    new SessionDefaults(migration).printNotices();
+    CutoverCheck.listOtherSubscriptions(postgres)
+        .forEach(
+            name ->
+                migration.printLine(
+                    "Notice: disable PostgreSQL's subscription " + name + " before the cutover"));
     if (!postgres.listRelations("c.relacl IS NOT NULL").isEmpty()) {
       migration.printLine("Notice: roles, owners and privileges are not copied");
     }

@@ -4,10 +4,12 @@ import static io.turnstile.subscriber.migration.Migration.NAME;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.parser.Identifiers;
+import io.turnstile.subscriber.migration.MigrationState.Phase;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
@@ -41,14 +43,27 @@ public final class MigrationStart {
 
   /** The subscription continues without this command. */
   public void startMigration() {
+    StateLoader loader = StateLoader.create(migration);
     if (!migration.hasSubscription(turnstile)) {
-      createSubscription();
-    } else if (!turnstile.hasRows(
-        "pg_subscription s JOIN pg_stat_subscription w ON w.subid = s.oid WHERE s.subname = '%s' AND subenabled AND stop_lsn IS NULL"
-            .formatted(NAME))) {
+      createSubscription(loader.turnstileStore());
+    } else if (!loader.isFollowingSource()) {
+      throw new MigrationException(
+          "subscription %s of Turnstile has no slot in the database of --source; finish or drop that migration first"
+              .formatted(NAME));
+    } else if (loader.loadTurnstileState().phase() != Phase.FOLLOWING
+        || PostgresFence.isClosed(postgres)
+        || !turnstile.hasRows(
+            "pg_subscription s JOIN pg_stat_subscription w ON w.subid = s.oid WHERE s.subname = '%s' AND subenabled AND stop_lsn IS NULL"
+                .formatted(NAME))) {
       throw new MigrationException(
           "subscription " + NAME + " is paused; if a cutover was interrupted, repeat it");
     }
+    new TurnstileSide(
+            migration,
+            loader.turnstileStore(),
+            new ReverseStream(migration, loader.postgresStore(), loader.turnstileStore()))
+        .closeFollowingObjects();
+    new SessionDefaults(migration).copyToRoles(loader.turnstileStore());
     while (!pollProgress()) {
       // Each call waits.
     }
@@ -56,15 +71,21 @@ public final class MigrationStart {
         "Turnstile follows PostgreSQL. The next step is 'turnstile migrate cutover'.");
   }
 
-  private void createSubscription() {
+  private void createSubscription(StateStore store) {
     Set<String> tables = new MigrationCheck(migration).prepareTables(true);
     // A slot without a subscription can belong to another cluster.
-    if (postgres.hasRows("pg_replication_slots WHERE slot_name = '%s'".formatted(NAME))) {
+    if (postgres.hasRows(Migration.SLOT)) {
       throw new MigrationException(
           "PostgreSQL has the slot %s. If no other migration uses it, drop it with pg_drop_replication_slot."
               .formatted(NAME));
     }
-    new ServerSequences(turnstile).closeSequences(postgres.listSequences());
+    var initialState = MigrationState.createInitial(UUID.randomUUID(), Phase.FOLLOWING);
+    if (store.readState().isEmpty()) {
+      store.insertState(initialState);
+    } else {
+      store.changeState(initialState, "");
+    }
+    new ServerSequences(turnstile).closeSequences(store, postgres.listSequences());
     Set<String> partitioned = Set.copyOf(postgres.listRelations("c.relkind = 'p'"));
     postgres.execute(
         "DROP PUBLICATION IF EXISTS %s; CREATE PUBLICATION %<s FOR TABLE %s WITH (publish_via_partition_root)"

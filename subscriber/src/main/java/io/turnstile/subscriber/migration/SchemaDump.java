@@ -4,14 +4,10 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.subscriber.source.ConnectionString;
 import io.turnstile.subscriber.source.SqlConnection;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -52,47 +48,25 @@ final class SchemaDump {
     entries.add(new Entry(objectName, script.substring(start)));
   }
 
-  /** Runs the {@code pg_dump} of {@code PATH}. The password is in no command line. */
   static SchemaDump read(ConnectionString source) {
-    var builder =
-        new ProcessBuilder(
-            "pg_dump",
-            "--schema-only",
-            "--no-owner",
-            "--no-privileges",
-            "--no-publications",
-            "--no-subscriptions",
-            "--no-tablespaces",
-            "--no-password",
-            "--encoding=UTF8",
-            "--exclude-schema=" + Migration.NAME,
-            "--dbname=" + source);
-    if (!source.getPassword().isEmpty()) {
-      builder.environment().put("PGPASSWORD", source.getPassword());
-    }
-    Process process;
     try {
-      process = builder.start();
+      String script =
+          PostgresPrograms.runProgram(
+              source,
+              "pg_dump",
+              "--schema-only",
+              "--no-owner",
+              "--no-privileges",
+              "--no-publications",
+              "--no-subscriptions",
+              "--no-tablespaces",
+              "--encoding=UTF8",
+              "--exclude-schema=" + Migration.NAME);
+      return new SchemaDump(PSQL_COMMAND.matcher(script).replaceAll(""));
     } catch (IOException e) {
       throw new MigrationException(
           "cannot run pg_dump, which must be in PATH and at least as new as the source: "
               + e.getMessage());
-    }
-    CompletableFuture<String> errors =
-        CompletableFuture.supplyAsync(
-            () -> readText(process.getErrorStream()), Thread::startVirtualThread);
-    String script = readText(process.getInputStream());
-    if (process.onExit().join().exitValue() != 0) {
-      throw new MigrationException(errors.join().strip());
-    }
-    return new SchemaDump(PSQL_COMMAND.matcher(script).replaceAll(""));
-  }
-
-  private static String readText(InputStream input) {
-    try (input) {
-      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.turnstile.subscriber.migration;
 
-import io.turnstile.sql.SqlException;
 import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.subscriber.source.ConnectionString;
 import io.turnstile.subscriber.source.Connector;
@@ -9,7 +8,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,7 @@ final class Server implements AutoCloseable {
   private final Connector connector;
   private final Consumer<SqlConnection> sessionInitializer;
   private @Nullable SqlConnection session;
+  private Optional<Deadline> deadline = Optional.empty();
 
   Server(ConnectionString address, String name, Consumer<SqlConnection> sessionInitializer) {
     this.name = name;
@@ -44,16 +47,36 @@ final class Server implements AutoCloseable {
     return connector;
   }
 
+  /** The caller closes it. */
+  Connector createConnector() {
+    return new Connector(connector.getAddress(), name);
+  }
+
+  /** After {@code newDeadline}, a statement fails even if the server does not answer. */
+  void setDeadline(Optional<Deadline> newDeadline) {
+    deadline = newDeadline;
+  }
+
+  /** Returns a statement that ends the transaction's waits for locks at the deadline. */
+  String formatLockTimeout() {
+    return "SET LOCAL lock_timeout = %d;"
+        .formatted(deadline.map(end -> Math.max(1, end.getRemainingTime().toMillis())).orElse(0L));
+  }
+
   List<List<String>> queryRows(String sql) {
+    return callOnSession(connection -> connection.queryRows(sql));
+  }
+
+  <T> T callOnSession(Function<SqlConnection, T> call) {
     SqlConnection connection = session;
     try {
       if (connection == null) {
-        connection = connector.connect(Connector.LONG_TIMEOUT);
-        sessionInitializer.accept(connection);
+        connection = openSession();
         session = connection;
       }
-      return connection.queryRows(sql);
-    } catch (SqlException | MigrationException e) {
+      SqlConnection current = connection;
+      return callUntilDeadline(() -> call.apply(current));
+    } catch (RuntimeException e) {
       if (connection != null) {
         connection.close();
       }
@@ -62,12 +85,22 @@ final class Server implements AutoCloseable {
     }
   }
 
-  /** Ends the session, and so rolls back its transaction. */
-  void resetSession() {
-    if (session != null) {
-      session.close();
-      session = null;
+  private SqlConnection openSession() {
+    SqlConnection connection = callUntilDeadline(() -> connector.connect(Connector.LONG_TIMEOUT));
+    try {
+      return callUntilDeadline(
+          () -> {
+            sessionInitializer.accept(connection);
+            return connection;
+          });
+    } catch (RuntimeException e) {
+      connection.close();
+      throw e;
     }
+  }
+
+  private <T> T callUntilDeadline(Supplier<T> call) {
+    return deadline.isPresent() ? deadline.get().callBeforeEnd(name, call) : call.get();
   }
 
   void execute(String sql) {
@@ -81,6 +114,15 @@ final class Server implements AutoCloseable {
   /** Returns the first value, or an empty string if there is none. */
   String queryValue(String sql) {
     return queryColumn(sql).stream().findFirst().orElse("");
+  }
+
+  boolean isTurnstile() {
+    return callOnSession(SqlConnection::isTurnstile);
+  }
+
+  boolean hasRelation(String quotedName) {
+    return !queryValue("SELECT to_regclass(%s)".formatted(Identifiers.quoteLiteral(quotedName)))
+        .isEmpty();
   }
 
   boolean hasRows(String from) {

@@ -37,6 +37,8 @@ public final class SqlConnection implements AutoCloseable {
       SET TimeZone = 'UTC'; SET IntervalStyle = 'postgres'; SET extra_float_digits = 3;
       SET bytea_output = 'hex'; SET standard_conforming_strings = on; SET row_security = off;
       SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
+      SELECT pg_catalog.set_config(name, '0', false) FROM pg_catalog.pg_settings
+        WHERE name IN ('transaction_timeout', 'idle_session_timeout');
       SELECT pg_catalog.set_config('search_path', '', false)""";
 
   /** A call of the driver. */
