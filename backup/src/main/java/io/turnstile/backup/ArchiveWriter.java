@@ -329,7 +329,7 @@ public final class ArchiveWriter implements AutoCloseable {
       throw createGapError(oldest);
     }
     handleUnreachableMembers(
-        "only the members at addresses=%s can have the log that continues the archive, which ends at position=%s, and they do not answer. Start them, or remove them if they are lost"
+        "only the members at addresses=%s can have the log that continues the archive, which ends at position=%s, and they do not answer. Start them. If they are lost, run 'turnstile log release', remove them, and archive to a new directory"
             .formatted(unreachableAddresses, getEnd().position()),
         shouldWait);
   }

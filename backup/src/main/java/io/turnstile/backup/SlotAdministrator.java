@@ -78,15 +78,31 @@ public final class SlotAdministrator implements AutoCloseable {
     try {
       slots = fetchCommittedSlots();
     } catch (BackupException e) {
-      return releaseOnEachNode(e);
+      return dropOnEachNode(findStoppedSlots(selectArchives(fetchNewestSlots())), e);
     }
     return dropStoppedSlots(selectArchives(slots));
   }
 
-  /** Fails if the slot is absent, or if the cluster or a running archiver would create it again. */
+  /**
+   * Fails if the slot is absent, or if the cluster or a running archiver would create it again.
+   * Drops a feed's slot only without a majority, when SQL cannot.
+   */
   public void dropSlot(String name) {
+    List<RetentionSlot> slots;
+    try {
+      slots = fetchCommittedSlots();
+    } catch (BackupException e) {
+      List<RetentionSlot> feedSlots =
+          RetentionSlot.findSlot(fetchNewestSlots(), name).stream()
+              .filter(slot -> slot.kind() == RetentionSlot.Kind.FEED)
+              .toList();
+      if (dropOnEachNode(feedSlots, e).isEmpty()) {
+        throw createInUseError(name);
+      }
+      return;
+    }
     RetentionSlot slot =
-        RetentionSlot.findSlot(fetchCommittedSlots(), name)
+        RetentionSlot.findSlot(slots, name)
             .orElseThrow(
                 () ->
                     new BackupException(
@@ -105,8 +121,12 @@ public final class SlotAdministrator implements AutoCloseable {
           "slot " + name + " is a replication slot; drop it in SQL, with pg_drop_replication_slot");
     }
     if (dropStoppedSlots(List.of(slot)).isEmpty()) {
-      throw new BackupException(Kind.FAILURE, "slot " + name + " is in use; stop its owner first");
+      throw createInUseError(name);
     }
+  }
+
+  private static BackupException createInUseError(String name) {
+    return new BackupException(Kind.FAILURE, "slot " + name + " is in use; stop its owner first");
   }
 
   @Override
@@ -120,11 +140,8 @@ public final class SlotAdministrator implements AutoCloseable {
   }
 
   /** The majority may be waiting for exactly this; see {@code RetentionService.startDrop}. */
-  private List<String> releaseOnEachNode(BackupException commitFailure) {
-    List<RetentionSlot> stoppedSlots =
-        findStoppedSlots(
-            selectArchives(
-                getNewestSlots(fetchNodeSlots()).stream().map(SlotDescription::slot).toList()));
+  private List<String> dropOnEachNode(
+      List<RetentionSlot> stoppedSlots, BackupException commitFailure) {
     if (stoppedSlots.isEmpty()) {
       throw commitFailure;
     }
@@ -146,7 +163,7 @@ public final class SlotAdministrator implements AutoCloseable {
                     Kind.CONNECTION_FAILURE,
                     "no majority of the voters has confirmed the drop of slots="
                         + stoppedSlots.stream().map(RetentionSlot::name).toList()
-                        + ". The nodes that answer keep no log for them, and drop them once a majority is back, unless the node restarts or the archiver runs first; see 'turnstile log slots'"));
+                        + ". The nodes that answer keep no log for them, and drop them once a majority is back, unless the node restarts or their owner runs first; see 'turnstile log slots'"));
   }
 
   /** An archiver that starts meanwhile has a new epoch, which no drop matches. */
@@ -166,6 +183,10 @@ public final class SlotAdministrator implements AutoCloseable {
 
   private static List<RetentionSlot> selectArchives(List<RetentionSlot> slots) {
     return slots.stream().filter(slot -> slot.kind() == RetentionSlot.Kind.ARCHIVE).toList();
+  }
+
+  private List<RetentionSlot> fetchNewestSlots() {
+    return getNewestSlots(fetchNodeSlots()).stream().map(SlotDescription::slot).toList();
   }
 
   private static List<SlotDescription> getNewestSlots(List<NodeSlots> nodes) {

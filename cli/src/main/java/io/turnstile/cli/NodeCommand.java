@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
@@ -155,7 +154,7 @@ final class NodeCommand {
               .toList();
       IntFunction<RemoveRequest> removal =
           nodeId -> removeNode(client, endpoint, fallbackEndpoints, status, nodeId);
-      checkUnarchivedLogRemains(client, status.members(), nodeIds);
+      checkUnreadLogRemains(client, status.members(), nodeIds);
       // Voters that are down go first, because a live one may be needed for a majority until then.
       Map<Boolean, List<Integer>> nodeIdsByLiveness =
           status.members().stream()
@@ -169,8 +168,10 @@ final class NodeCommand {
     }
   }
 
-  /** A joiner's log begins at its join, so it lacks what a stopped archive has yet to read. */
-  private static void checkUnarchivedLogRemains(
+  /**
+   * A joiner's log begins at its join, so it lacks what a stopped archive or feed has yet to read.
+   */
+  private static void checkUnreadLogRemains(
       NodeClient client, List<MemberStatus> members, List<Integer> nodeIds)
       throws InterruptedException {
     Map<Boolean, List<MemberStatus>> membersByRemoval =
@@ -180,12 +181,12 @@ final class NodeCommand {
     List<RetainedLog> removedLogs =
         fetchRetainedLogs(client, membersByRemoval.getOrDefault(true, List.of()));
     // The latest, because a node that has missed an archive's last report has an earlier position.
-    Map<UUID, Long> archivePositions = new TreeMap<>();
+    Map<String, Long> slotPositions = new TreeMap<>();
     for (RetainedLog log : removedLogs) {
-      log.archivePositions()
-          .forEach((id, position) -> archivePositions.merge(id, position, Math::max));
+      log.listSlotPositions()
+          .forEach((slotName, position) -> slotPositions.merge(slotName, position, Math::max));
     }
-    if (archivePositions.isEmpty()) {
+    if (slotPositions.isEmpty()) {
       return;
     }
     long startPosition =
@@ -202,7 +203,7 @@ final class NodeCommand {
       boolean canRetry = System.nanoTime() - deadlineNanos < 0;
       List<RetainedLog> remainingLogs = fetchRetainedLogs(client, remainingMembers);
       MissingLog missingLog =
-          RemovalGuard.findMissingLog(archivePositions, startPosition, endPosition, remainingLogs)
+          RemovalGuard.findMissingLog(slotPositions, startPosition, endPosition, remainingLogs)
               .orElse(null);
       if (missingLog == null) {
         return;
@@ -215,7 +216,7 @@ final class NodeCommand {
     }
   }
 
-  /** Omits the members that do not answer. */
+  /** Omits the members that do not answer, for which the endpoint decides. */
   private static List<RetainedLog> fetchRetainedLogs(
       NodeClient client, List<MemberStatus> members) {
     List<CompletableFuture<Optional<RetainedLog>>> requests =

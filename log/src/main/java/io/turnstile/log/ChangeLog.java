@@ -124,8 +124,8 @@ public interface ChangeLog {
   /** Returns the operations on damaged entries. */
   LogRepair getRepair();
 
-  /** Returns the position of the oldest archive pin, or {@link LogPosition#MAX}. */
-  LogPosition getArchivePinPosition();
+  /** Returns the position of the oldest consumer pin, or {@link LogPosition#MAX}. */
+  LogPosition getConsumerPinPosition();
 
   /**
    * Like {@link #getBounds}, but starts after unrepairable damage once no irrevocable pin keeps it.
@@ -147,17 +147,14 @@ public interface ChangeLog {
    */
   Pin createRevocablePin(LogPosition position);
 
-  /** Like {@link #createRevocablePin}, but only a lack of disk space revokes it, never damage. */
-  Pin createArchivePin(LogPosition position);
+  /** Creates a pin for an archive or a feed. Only a lack of disk space revokes it, never damage. */
+  Pin createConsumerPin(LogPosition position);
 
   /**
    * Like {@link #createRevocablePin}, but also ignored for damage, and once the log is larger than
    * the shards, which a lagging voter then copies sooner.
    */
   Pin createVoterPin(LogPosition position);
-
-  /** Like {@link #createRevocablePin}, but it never makes a peer wait for damaged entries. */
-  Pin createFeedPin(LogPosition position);
 
   /** Reports the size of the node's shards, which adaptive retention follows. */
   void setDataBytes(long sizeBytes);

@@ -30,11 +30,10 @@ final class RetentionPolicy {
   enum PinKind {
     LOCAL,
     PEER,
-    ARCHIVE,
+    /** An archive or a feed. */
+    CONSUMER,
     /** Also revoked once the log exceeds the data, and never delays the discard of damage. */
-    VOTER,
-    /** Never delays the discard of damage, for which a voter can be waiting. */
-    FEED
+    VOTER
   }
 
   private final class PositionPin implements ChangeLog.Pin {
@@ -76,9 +75,9 @@ final class RetentionPolicy {
     return pin;
   }
 
-  LogPosition getArchivePinPosition() {
+  LogPosition getConsumerPinPosition() {
     return pins.stream()
-        .filter(pin -> pin.kind == PinKind.ARCHIVE)
+        .filter(pin -> pin.kind == PinKind.CONSUMER)
         .map(pin -> pin.position)
         .reduce(LogPosition.MAX, LogPosition::min);
   }
@@ -98,23 +97,17 @@ final class RetentionPolicy {
     purgeStartNanos = OptionalLong.of(clock.getMonotonicNanos());
   }
 
-  /**
-   * Returns whether any pin but a voter's or a feed's keeps a batch at or before {@code position}.
-   */
+  /** Returns whether any pin but a voter's keeps a batch at or before {@code position}. */
   boolean hasPinBefore(LogPosition position) {
     return pins.stream()
-        .anyMatch(
-            pin ->
-                pin.kind != PinKind.VOTER
-                    && pin.kind != PinKind.FEED
-                    && pin.position.isBefore(position));
+        .anyMatch(pin -> pin.kind != PinKind.VOTER && pin.position.isBefore(position));
   }
 
   boolean hasRevocablePinBefore(LogPosition position) {
     return pins.stream()
         .anyMatch(
             pin ->
-                (pin.kind == PinKind.PEER || pin.kind == PinKind.ARCHIVE)
+                (pin.kind == PinKind.PEER || pin.kind == PinKind.CONSUMER)
                     && pin.position.isBefore(position));
   }
 
@@ -139,7 +132,7 @@ final class RetentionPolicy {
         pin ->
             switch (pin.kind) {
               case LOCAL -> true;
-              case PEER, ARCHIVE, FEED -> !arePinsRevoked;
+              case PEER, CONSUMER -> !arePinsRevoked;
               case VOTER -> !arePinsRevoked && remainingBytes < usage.dataBytes;
             };
     if (!end.isBefore(durablePosition)

@@ -66,6 +66,10 @@ public record RetentionSlot(
     return ARCHIVE_PREFIX + archiveId;
   }
 
+  public static boolean isArchiveSlotName(String name) {
+    return name.startsWith(ARCHIVE_PREFIX);
+  }
+
   public static String getMemberSlotName(Kind kind, int nodeId) {
     return kind.name().toLowerCase(Locale.ROOT) + "-" + nodeId;
   }

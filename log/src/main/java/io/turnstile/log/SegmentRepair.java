@@ -260,8 +260,8 @@ final class SegmentRepair implements LogRepair {
                             start.position().isAfter(bounds.start().position())
                                 && !start.position().isAfter(maintenance.getDurablePosition())
                                 && retention.arePinsCreated()
-                                // A lagging peer would reset its log, which an archive can need.
-                                && !start.position().isAfter(retention.getArchivePinPosition())
+                                // A lagging peer would reset its log, which a consumer can need.
+                                && !start.position().isAfter(retention.getConsumerPinPosition())
                                 && !start.position().isAfter(retention.getPinnedPosition()))
                     .map(start -> new Bounds(start, bounds.end()))
                     .orElse(bounds));

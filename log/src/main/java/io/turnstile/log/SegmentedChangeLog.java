@@ -379,8 +379,8 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   }
 
   @Override
-  public Pin createArchivePin(LogPosition position) {
-    return retention.createPin(position, RetentionPolicy.PinKind.ARCHIVE);
+  public Pin createConsumerPin(LogPosition position) {
+    return retention.createPin(position, RetentionPolicy.PinKind.CONSUMER);
   }
 
   @Override
@@ -389,13 +389,8 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   }
 
   @Override
-  public Pin createFeedPin(LogPosition position) {
-    return retention.createPin(position, RetentionPolicy.PinKind.FEED);
-  }
-
-  @Override
-  public LogPosition getArchivePinPosition() {
-    return retention.getArchivePinPosition();
+  public LogPosition getConsumerPinPosition() {
+    return retention.getConsumerPinPosition();
   }
 
   @Override

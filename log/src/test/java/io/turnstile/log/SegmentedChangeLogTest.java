@@ -554,7 +554,7 @@ class SegmentedChangeLogTest {
   void damageCountsAsPurgedOnlyOnceNoArchiveNeedsTheLogBeforeItsEnd() {
     createLogWithMarkedDamage();
 
-    ChangeLog.Pin pin = log.createArchivePin(chain.getFirst().getEndCursor().position());
+    ChangeLog.Pin pin = log.createConsumerPin(chain.getFirst().getEndCursor().position());
     assertThat(log.getOfferedBounds()).isEqualTo(log.getBounds());
 
     pin.cancel();
@@ -919,15 +919,15 @@ class SegmentedChangeLogTest {
   }
 
   @Test
-  void aFeedPinKeepsLogBeyondTheDataAndDelaysNoRepair() {
+  void aConsumerPinKeepsLogBeyondTheData() {
     configuration = new ChangeLogConfiguration(20_000, Duration.ofDays(1), 4_000, 8_000, 0);
     createLog(1, 600, 300);
-    ChangeLog.Pin pin = log.createFeedPin(LogPosition.ZERO);
+    ChangeLog.Pin pin = log.createConsumerPin(LogPosition.ZERO);
     log.setDataBytes(1);
     appendAll(chain);
     advanceOneSecond();
     assertThat(getBounds().start()).isEqualTo(INITIAL);
-    assertThat(log.isStartRevocablyPinned()).isFalse();
+    assertThat(log.isStartRevocablyPinned()).isTrue();
     pin.cancel();
     assertRetainedBytes(20_000);
   }

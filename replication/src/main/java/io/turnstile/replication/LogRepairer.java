@@ -46,7 +46,7 @@ final class LogRepairer {
 
   /**
    * A read error can end. Damage that would cost the log that a joiner pins is marked unrepairable
-   * only after this time. An archive's pin has no timeout.
+   * only after this time. The pin of an archive or a feed has no timeout.
    */
   private static final Duration PIN_REVOCATION_TIMEOUT = Duration.ofMinutes(5);
 
@@ -219,27 +219,27 @@ final class LogRepairer {
     var delay = new RetryPeriod(nowNanos, nowNanos + RETRY_DELAY.toNanos());
     boolean hasWarned = hasLasted(retryPeriodsByDamage.get(cursor), REPAIR_TIMEOUT);
     RetryPeriod period = retryPeriodsByDamage.merge(cursor, delay, RetryPeriod::extendThrough);
-    LogPosition archivePosition = context.changeLog().getArchivePinPosition();
+    LogPosition consumerPosition = context.changeLog().getConsumerPinPosition();
     if (!hasWarned && hasLasted(period, REPAIR_TIMEOUT)) {
       logger.warn(
           "No member that answers has a matching copy of the change log after position={}; retrying. Nodes that need it will copy the shards",
           cursor.position());
-      if (archivePosition.isBefore(LogPosition.MAX)) {
+      if (consumerPosition.isBefore(LogPosition.MAX)) {
         logger.warn(
-            "An archive has not read the change log after position={}, so peers that need the damaged entries wait for their repair. If a node waits, run the archiver; if that cannot pass the damage, stop it and give up its unread log with `turnstile log release`",
-            archivePosition);
+            "An archive or a replication slot has not read the change log after position={}, so peers that need the damaged entries wait for their repair. If a node waits, run the archiver or the consumer; if that cannot pass the damage, stop it and give up its unread log with `turnstile log release` or pg_drop_replication_slot, or without a majority with `turnstile log drop-slot`",
+            consumerPosition);
       }
     }
-    // The mark makes a lagging member discard its log, which can have an archive's unread entries.
-    boolean isStartArchived =
+    // The mark makes a lagging member discard its log, which can have a slot's unread entries.
+    boolean isStartConsumed =
         context
             .changeLog()
             .getBounds()
-            .filter(bounds -> archivePosition.isAfter(bounds.start().position()))
+            .filter(bounds -> consumerPosition.isAfter(bounds.start().position()))
             .isPresent();
     Duration timeout =
         context.changeLog().isStartRevocablyPinned() ? PIN_REVOCATION_TIMEOUT : REPAIR_TIMEOUT;
-    if (isStartArchived && hasLasted(period, timeout)) {
+    if (isStartConsumed && hasLasted(period, timeout)) {
       context.changeLog().getRepair().markUnrepairable(cursor);
       boolean isPinned =
           context

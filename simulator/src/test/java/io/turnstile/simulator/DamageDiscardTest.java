@@ -8,14 +8,19 @@ import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.RetentionSlot;
+import io.turnstile.log.SlotCursor;
 import io.turnstile.sequencer.SequencerConfiguration;
+import io.turnstile.sequencer.SlotChange;
 import io.turnstile.testing.SimulatedDisk.Operation;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** A restarted voter cannot read its only log segment, which began before its peers joined. */
@@ -67,7 +72,7 @@ final class DamageDiscardTest {
   @Test
   void archivePreventsTheDiscardUntilItsRelease() {
     SimulatedNode voter = restartWithReadErrorsAndCurrentPeers();
-    ChangeLog.Pin pin = getLog(voter).createArchivePin(LogPosition.ZERO);
+    ChangeLog.Pin pin = getLog(voter).createConsumerPin(LogPosition.ZERO);
 
     simulation.runFor(Duration.ofMinutes(6));
     assertThat(getLogStart(voter).position()).isEqualTo(LogPosition.ZERO);
@@ -77,9 +82,30 @@ final class DamageDiscardTest {
   }
 
   @Test
+  void feedPreventsTheDiscardUntilItsSlotIsDropped() {
+    SimulatedNode voter = startNodesInSequence(3).getFirst();
+    var slot =
+        new RetentionSlot(
+            "feed-orders",
+            RetentionSlot.Kind.FEED,
+            new UUID(1, 2),
+            new SlotCursor(0, new LogPosition(1), Optional.empty()));
+    changeSlot(new SlotChange.Acquire(slot, List.of()));
+    simulation.runFor(Duration.ofSeconds(5));
+    voter.killProcess();
+    startWithReadErrors(voter);
+
+    simulation.runFor(TIMEOUT);
+    assertThat(getLogStart(voter).position()).isEqualTo(LogPosition.ZERO);
+
+    changeSlot(new SlotChange.Drop(slot.name(), slot.ownerEpoch()));
+    assertServesAfterDiscard(voter, TIMEOUT);
+  }
+
+  @Test
   void voterKeepsTheUnreadLogOfAnArchiveBesideCurrentPeers() {
     SimulatedNode voter = restartWithReadErrorsAndCurrentPeers();
-    var _ = getLog(voter).createArchivePin(LogPosition.ZERO);
+    var _ = getLog(voter).createConsumerPin(LogPosition.ZERO);
 
     assertLogsSurviveReadErrors(List.of(voter));
   }
@@ -89,7 +115,7 @@ final class DamageDiscardTest {
   void voterOffersItsUnreadableBacklogIfAnArchiveNeedsAnEarlierLog() {
     List<SimulatedNode> nodes = startNodesInSequence(2);
     ChangeLog log = getLog(nodes.getFirst());
-    var _ = log.createArchivePin(LogPosition.ZERO);
+    var _ = log.createConsumerPin(LogPosition.ZERO);
     nodes.getLast().killProcess();
     simulation.runFor(Duration.ofSeconds(90));
     injectReadErrors(nodes.getFirst());
@@ -176,6 +202,15 @@ final class DamageDiscardTest {
     voters.forEach(voter -> voter.getCore().getLifecycle().setMaxCopyRate(OptionalLong.of(1)));
 
     assertLogsSurviveReadErrors(voters);
+  }
+
+  private void changeSlot(SlotChange change) {
+    var _ =
+        simulation.await(
+            cluster
+                .getNodes()
+                .getLast()
+                .runCommand(core -> core.getSequencerClient().changeSlots(List.of(change))));
   }
 
   private void assertServesAfterDiscard(SimulatedNode node, Duration timeout) {

@@ -203,6 +203,32 @@ final class RejoinSimulationTest {
     }
   }
 
+  @Test
+  void replicaReplaysALongBacklogIfAFeedHasNotReadItsLog() {
+    SimulatedNode source = startVoters().getFirst();
+    SimulatedNode replica = addReplicas(1).getFirst();
+    LogPosition feedPosition = replica.getCore().getChangeLog().getLastBounds().end().position();
+    var slot =
+        new RetentionSlot(
+            "feed-orders",
+            RetentionSlot.Kind.FEED,
+            RetentionSlot.NO_OWNER,
+            new SlotCursor(0, feedPosition, Optional.empty()));
+    changeSlot(source, new SlotChange.Acquire(slot, List.of()));
+    simulation.runFor(Duration.ofSeconds(2));
+    replica.getCore().getChangeLog().sync();
+    stopNode(replica);
+    LogPosition position = cluster.getModel().getCommittedPosition();
+    waitUntil(() -> source.getCore().getChangeLog().estimateBytesAfter(position) > 100_000);
+
+    replica.startProcess();
+    waitUntilAllServe();
+
+    assertThat(replica.getCore().getChangeLog().getLastBounds().start().position())
+        .as(getStatus(replica).lastRestartReason())
+        .isLessThanOrEqualTo(feedPosition);
+  }
+
   private void commitArchivePosition(SimulatedNode caller, LogPosition position) {
     var slot =
         new RetentionSlot(

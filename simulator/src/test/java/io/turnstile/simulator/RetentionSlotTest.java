@@ -186,10 +186,10 @@ final class RetentionSlotTest {
     others.forEach(RetentionSlotTest::stopNode);
 
     requestDropWithoutMajority(node);
-    assertThat(getLog(node).getArchivePinPosition()).isEqualTo(LogPosition.MAX);
+    assertThat(getLog(node).getConsumerPinPosition()).isEqualTo(LogPosition.MAX);
     if (hasResumed) {
       reportProgress(node, cursor);
-      assertThat(getLog(node).getArchivePinPosition()).isEqualTo(position);
+      assertThat(getLog(node).getConsumerPinPosition()).isEqualTo(position);
     }
 
     others.forEach(SimulatedNode::startProcess);

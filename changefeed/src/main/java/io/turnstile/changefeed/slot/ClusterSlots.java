@@ -176,7 +176,7 @@ public final class ClusterSlots implements ReplicationSlots {
     if (RetentionSlot.findSlot(node.getMembership().slots(), retentionName).isPresent()) {
       throw createDuplicateError(name);
     }
-    ChangeLog.Pin pin = node.changeLog().createFeedPin(start.position());
+    ChangeLog.Pin pin = node.changeLog().createConsumerPin(start.position());
     ReadView view = null;
     try {
       snapshots.waitUntilStagesEnd(stageIds, context);

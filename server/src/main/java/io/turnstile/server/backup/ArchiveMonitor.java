@@ -33,7 +33,7 @@ public final class ArchiveMonitor {
   private final LagTracker lagTracker;
   private final Map<UUID, Report> reportsByOwnerEpoch = new HashMap<>();
   private volatile long lagMillis;
-  private volatile RetainedLog retainedLog = new RetainedLog(Long.MAX_VALUE, 0, Map.of());
+  private volatile RetainedLog retainedLog = new RetainedLog(Long.MAX_VALUE, 0, Map.of(), Map.of());
 
   ArchiveMonitor(Clock clock, ChangeLog changeLog, RetentionService retention) {
     this.clock = clock;
@@ -89,7 +89,13 @@ public final class ArchiveMonitor {
       archivePositions.merge(
           slot.getArchiveId(), retention.getUnreadPosition(cursor).value(), Math::min);
     }
-    retainedLog = new RetainedLog(start, end, archivePositions);
+    Map<String, Long> feedPositions = new TreeMap<>();
+    for (RetentionSlot slot : retention.listUsableSlots()) {
+      if (slot.kind() == RetentionSlot.Kind.FEED) {
+        feedPositions.put(slot.name(), retention.getUnreadPosition(slot.cursor()).value());
+      }
+    }
+    retainedLog = new RetainedLog(start, end, archivePositions, feedPositions);
     lagMillis =
         lagTracker.updateLagMillis(end, archivePositions.values().stream().reduce(end, Math::min));
   }

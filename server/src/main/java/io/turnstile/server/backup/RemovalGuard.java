@@ -2,6 +2,7 @@ package io.turnstile.server.backup;
 
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
+import io.turnstile.log.RetentionSlot;
 import io.turnstile.runtime.Clock;
 import io.turnstile.runtime.Disk.FileStatus;
 import io.turnstile.runtime.Environment;
@@ -29,47 +30,65 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Refuses to remove the last live node with the log that an archive has yet to read. The node is
- * marked before the others are asked, so two concurrent removals cannot each count on the node of
- * the other. Thread-safe.
+ * Refuses to remove the last node that can have the log which an archive or a feed has yet to read.
+ * The node is marked before the others are asked, so two concurrent removals cannot each count on
+ * the node of the other. Thread-safe.
  */
 public final class RemovalGuard {
   record ArchivePosition(UUID archiveId, long position) {}
+
+  record FeedPosition(String slotName, long position) {}
 
   record NodeLog(
       long logStartPosition,
       long logEndPosition,
       long recoveryCount,
       List<ArchivePosition> archives,
-      boolean isBeingRemoved) {
+      boolean isBeingRemoved,
+      List<FeedPosition> feeds) {
     RetainedLog toRetainedLog() {
       return new RetainedLog(
           logStartPosition,
           logEndPosition,
           archives.stream()
-              .collect(Collectors.toMap(ArchivePosition::archiveId, ArchivePosition::position)));
+              .collect(Collectors.toMap(ArchivePosition::archiveId, ArchivePosition::position)),
+          feeds.stream().collect(Collectors.toMap(FeedPosition::slotName, FeedPosition::position)));
     }
   }
 
   /**
-   * Log that an archive has not read, and that no remaining node has completely.
+   * Log that the reader of {@code slotName} has not read, and that no remaining node has
+   * completely.
    *
    * @param hasLaggingCopy whether a remaining node lacks only the end, and so may catch up
    */
   public record MissingLog(
-      UUID archiveId, long position, long endPosition, boolean hasLaggingCopy) {
+      String slotName, long position, long endPosition, boolean hasLaggingCopy) {
     /** Returns the error message, in which {@code outcome} states that the removal was refused. */
     public String formatMessage(String outcome) {
-      return "no remaining node has the log after position=%d, which archiveId=%s has not read; %s. %s 'turnstile log archive', or 'turnstile log release'"
+      return "no remaining node has the log after position=%d, which slot=%s has not read; %s. %s %s"
           .formatted(
               position,
-              archiveId,
+              slotName,
               outcome,
               hasLaggingCopy
                   ? "Retry when the lagging node has reached position=" + endPosition + ", or run"
-                  : "Run");
+                  : "Run",
+              describeRemedy(slotName));
     }
   }
+
+  /**
+   * The slots, and the log between the two positions, that a removal must not lose.
+   *
+   * @param outcome states in an error message that the removal was refused
+   */
+  private record Removal(
+      Map<String, Long> slotPositions,
+      long startPosition,
+      long endPosition,
+      long recoveryCount,
+      String outcome) {}
 
   /** How long a removal waits for a lagging log. Under writes, every other log lags briefly. */
   public static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(5);
@@ -155,72 +174,100 @@ public final class RemovalGuard {
 
   /** Fails with an {@link IllegalStateException} if {@code member} has to stay. */
   public CompletableFuture<Void> checkRemoval(Member member, List<Member> members) {
-    if (!member.isLive() || member.isLeaving()) {
+    if (member.isLeaving()) {
       return CompletableFuture.allOf();
     }
-    return checkRemoval(
-        member.getPeerAddress(),
+    List<Address> otherAddresses =
         members.stream()
             .filter(other -> other.nodeId() != member.nodeId())
             .filter(other -> other.isLive() && !other.isLeaving())
             .map(Member::getPeerAddress)
-            .toList());
+            .toList();
+    return member.isLive()
+        ? checkRemoval(member.getPeerAddress(), otherAddresses)
+        : checkRemainingLogs(createSilentNodeRemoval(), otherAddresses);
   }
 
-  /** A node that does not answer is of no use to an archive, so it can be removed. */
   CompletableFuture<Void> checkRemoval(Address address, List<Address> otherAddresses) {
     UUID removalId = environment.generateUuid();
     return callNode(address, BEGIN_REMOVAL, removalId)
         .thenCompose(
             answer ->
-                answer
-                    .filter(log -> !log.archives().isEmpty())
-                    .map(
-                        log ->
-                            compareLogs(
-                                log,
-                                otherAddresses,
-                                clock.getMonotonicNanos() + CATCH_UP_TIMEOUT.toNanos()))
-                    .orElseGet(CompletableFuture::allOf))
+                checkRemainingLogs(
+                    answer.map(this::createRemoval).orElseGet(this::createSilentNodeRemoval),
+                    otherAddresses))
         .exceptionallyCompose(
             failure ->
                 callNode(address, CANCEL_REMOVAL, removalId)
                     .thenCompose(_ -> CompletableFuture.failedFuture(failure)));
   }
 
+  /** Adds the feeds that this node knows, because a node of 0.4.0 reports none. */
+  private Removal createRemoval(NodeLog removed) {
+    Map<String, Long> slotPositions = new TreeMap<>(removed.toRetainedLog().listSlotPositions());
+    retainedLog
+        .get()
+        .feedPositions()
+        .forEach((slotName, position) -> slotPositions.merge(slotName, position, Math::max));
+    return new Removal(
+        slotPositions,
+        removed.logStartPosition(),
+        removed.logEndPosition(),
+        removed.recoveryCount(),
+        OUTCOME);
+  }
+
+  /** A node that does not answer can return, and can have the whole log. */
+  private Removal createSilentNodeRemoval() {
+    RetainedLog ownLog = retainedLog.get();
+    return new Removal(
+        ownLog.listSlotPositions(),
+        0,
+        ownLog.logEndPosition(),
+        recoveryCount.getAsLong(),
+        OUTCOME + ", because it does not answer and can have that log. Start it if you can");
+  }
+
+  private CompletableFuture<Void> checkRemainingLogs(
+      Removal removal, List<Address> otherAddresses) {
+    return removal.slotPositions().isEmpty()
+        ? CompletableFuture.allOf()
+        : compareLogs(
+            removal, otherAddresses, clock.getMonotonicNanos() + CATCH_UP_TIMEOUT.toNanos());
+  }
+
   /**
    * Returns the log between {@code startPosition} and {@code endPosition} that follows one of
-   * {@code archivePositions}, and that none of {@code remainingLogs} has. Prefers a result without
-   * a lagging copy, which needs no retry.
+   * {@code slotPositions}, and that none of {@code remainingLogs} has. Prefers a result without a
+   * lagging copy, which needs no retry.
    */
   public static Optional<MissingLog> findMissingLog(
-      Map<UUID, Long> archivePositions,
+      Map<String, Long> slotPositions,
       long startPosition,
       long endPosition,
       List<RetainedLog> remainingLogs) {
-    return archivePositions.entrySet().stream()
-        .map(archive -> Map.entry(archive.getKey(), Math.max(archive.getValue(), startPosition)))
+    return slotPositions.entrySet().stream()
+        .map(slot -> Map.entry(slot.getKey(), Math.max(slot.getValue(), startPosition)))
         .filter(
-            archive ->
+            slot ->
                 remainingLogs.stream()
                     .noneMatch(
                         log ->
-                            log.canContinueArchiveThrough(
-                                archive.getKey(), archive.getValue(), endPosition)))
+                            log.canContinueSlotThrough(
+                                slot.getKey(), slot.getValue(), endPosition)))
         .map(
-            archive ->
+            slot ->
                 new MissingLog(
-                    archive.getKey(),
-                    archive.getValue(),
+                    slot.getKey(),
+                    slot.getValue(),
                     endPosition,
                     remainingLogs.stream()
-                        .anyMatch(
-                            log -> log.canContinueArchive(archive.getKey(), archive.getValue()))))
+                        .anyMatch(log -> log.canContinueSlot(slot.getKey(), slot.getValue()))))
         .min(Comparator.comparing(MissingLog::hasLaggingCopy));
   }
 
   private CompletableFuture<Void> compareLogs(
-      NodeLog removed, List<Address> otherAddresses, long deadlineNanos) {
+      Removal removal, List<Address> otherAddresses, long deadlineNanos) {
     // Evaluated before the calls, because one that times out delays the others' answers.
     boolean canRetry = clock.getMonotonicNanos() - deadlineNanos < 0;
     return Futures.collectAll(
@@ -230,15 +277,15 @@ public final class RemovalGuard {
         .thenComposeAsync(
             answers -> {
               List<NodeLog> others = answers.stream().flatMap(Optional::stream).toList();
-              MissingLog missingLog = findMissingLogOfNode(removed, others).orElse(null);
+              MissingLog missingLog = findMissingLogOfNode(removal, others).orElse(null);
               if (missingLog != null && !missingLog.hasLaggingCopy()) {
-                throw new IllegalStateException(missingLog.formatMessage(OUTCOME));
+                throw new IllegalStateException(missingLog.formatMessage(removal.outcome()));
               }
               CompletableFuture<Optional<String>> refusal =
                   missingLog == null
-                      ? verifyCopies(removed, otherAddresses, answers)
+                      ? verifyCopies(removal, otherAddresses, answers)
                       : CompletableFuture.completedFuture(
-                          Optional.of(missingLog.formatMessage(OUTCOME)));
+                          Optional.of(missingLog.formatMessage(removal.outcome())));
               return refusal.thenComposeAsync(
                   message -> {
                     if (message.isEmpty()) {
@@ -252,22 +299,22 @@ public final class RemovalGuard {
                     var delay = new CompletableFuture<Boolean>();
                     var _ = eventLoop.schedule(CATCH_UP_POLL_INTERVAL, () -> delay.complete(true));
                     return delay.thenCompose(
-                        _ -> compareLogs(removed, otherAddresses, deadlineNanos));
+                        _ -> compareLogs(removal, otherAddresses, deadlineNanos));
                   },
                   eventLoop);
             },
             eventLoop);
   }
 
-  /** Completes with the refusal, unless each archive has an intact copy of its unread log. */
+  /** Completes with the refusal, unless each slot has an intact copy of its unread log. */
   private CompletableFuture<Optional<String>> verifyCopies(
-      NodeLog removed, List<Address> addresses, List<Optional<NodeLog>> answers) {
+      Removal removal, List<Address> addresses, List<Optional<NodeLog>> answers) {
     List<CompletableFuture<Optional<String>>> refusals = new ArrayList<>();
-    long endPosition = removed.logEndPosition();
-    mergeArchivePositions(removed, answers.stream().flatMap(Optional::stream).toList())
+    long endPosition = removal.endPosition();
+    mergeSlotPositions(removal, answers.stream().flatMap(Optional::stream).toList())
         .forEach(
-            (archiveId, archivePosition) -> {
-              long position = Math.max(archivePosition, removed.logStartPosition());
+            (slotName, slotPosition) -> {
+              long position = Math.max(slotPosition, removal.startPosition());
               if (position >= endPosition) {
                 return;
               }
@@ -281,19 +328,19 @@ public final class RemovalGuard {
                                   .map(NodeLog::toRetainedLog)
                                   .filter(
                                       log ->
-                                          log.canContinueArchiveThrough(
-                                              archiveId, position, endPosition))
+                                          log.canContinueSlotThrough(
+                                              slotName, position, endPosition))
                                   .isPresent())
                       .mapToObj(addresses::get)
                       .toList();
               refusals.add(
                   verifyAnyCopy(
-                      archiveId,
+                      slotName,
                       holders,
                       new UnreadLogVerifier.Range(
                           new LogPosition(position),
                           new LogPosition(endPosition),
-                          removed.recoveryCount())));
+                          removal.recoveryCount())));
             });
     return Futures.collectAll(refusals)
         .thenApply(all -> all.stream().flatMap(Optional::stream).findFirst());
@@ -301,7 +348,7 @@ public final class RemovalGuard {
 
   /** Completes with empty as soon as one of {@code holders} has {@code range} intact. */
   private CompletableFuture<Optional<String>> verifyAnyCopy(
-      UUID archiveId, List<Address> holders, UnreadLogVerifier.Range range) {
+      String slotName, List<Address> holders, UnreadLogVerifier.Range range) {
     var refusal = new CompletableFuture<Optional<String>>();
     List<CompletableFuture<String>> problems = new ArrayList<>();
     for (Address address : holders) {
@@ -324,31 +371,38 @@ public final class RemovalGuard {
                 all ->
                     refusal.complete(
                         Optional.of(
-                            "no remaining node has verified the log after position=%s, which archiveId=%s has not read (%s); %s. Repeat the command, or run 'turnstile log archive', or 'turnstile log release'"
+                            "no remaining node has verified the log after position=%s, which slot=%s has not read (%s); %s. Repeat the command, or run %s"
                                 .formatted(
                                     range.startPosition(),
-                                    archiveId,
+                                    slotName,
                                     String.join("; ", all),
-                                    OUTCOME))));
+                                    OUTCOME,
+                                    describeRemedy(slotName)))));
     return refusal;
   }
 
-  private static Optional<MissingLog> findMissingLogOfNode(NodeLog removed, List<NodeLog> others) {
+  private static String describeRemedy(String slotName) {
+    return RetentionSlot.isArchiveSlotName(slotName)
+        ? "'turnstile log archive', or give up that log with 'turnstile log release'"
+        : "the slot's consumer, or give up that log with pg_drop_replication_slot";
+  }
+
+  private static Optional<MissingLog> findMissingLogOfNode(Removal removal, List<NodeLog> others) {
     return findMissingLog(
-        mergeArchivePositions(removed, others),
-        removed.logStartPosition(),
-        removed.logEndPosition(),
+        mergeSlotPositions(removal, others),
+        removal.startPosition(),
+        removal.endPosition(),
         others.stream().filter(log -> !log.isBeingRemoved()).map(NodeLog::toRetainedLog).toList());
   }
 
-  private static Map<UUID, Long> mergeArchivePositions(NodeLog removed, List<NodeLog> others) {
+  private static Map<String, Long> mergeSlotPositions(Removal removal, List<NodeLog> others) {
     // The latest, because a node that has missed an archive's last report has an earlier position.
-    Map<UUID, Long> positions = new TreeMap<>(removed.toRetainedLog().archivePositions());
+    Map<String, Long> positions = new TreeMap<>(removal.slotPositions());
     others.stream()
         .filter(NodeLog::isBeingRemoved)
-        .flatMap(log -> log.archives().stream())
-        .filter(archive -> positions.containsKey(archive.archiveId()))
-        .forEach(archive -> positions.merge(archive.archiveId(), archive.position(), Math::max));
+        .flatMap(log -> log.toRetainedLog().listSlotPositions().entrySet().stream())
+        .filter(slot -> positions.containsKey(slot.getKey()))
+        .forEach(slot -> positions.merge(slot.getKey(), slot.getValue(), Math::max));
     return positions;
   }
 
@@ -372,6 +426,9 @@ public final class RemovalGuard {
             log.archivePositions().entrySet().stream()
                 .map(entry -> new ArchivePosition(entry.getKey(), entry.getValue()))
                 .toList(),
-            !removalStartNanos.isEmpty()));
+            !removalStartNanos.isEmpty(),
+            log.feedPositions().entrySet().stream()
+                .map(entry -> new FeedPosition(entry.getKey(), entry.getValue()))
+                .toList()));
   }
 }

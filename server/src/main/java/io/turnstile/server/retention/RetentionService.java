@@ -70,8 +70,7 @@ public final class RetentionService {
       pinsByKind.put(
           kind,
           switch (kind) {
-            case ARCHIVE -> changeLog.createArchivePin(LogPosition.MAX);
-            case FEED -> changeLog.createFeedPin(LogPosition.MAX);
+            case ARCHIVE, FEED -> changeLog.createConsumerPin(LogPosition.MAX);
             case JOINER -> changeLog.createRevocablePin(LogPosition.MAX);
             case VOTER -> changeLog.createVoterPin(LogPosition.MAX);
           });
@@ -97,6 +96,13 @@ public final class RetentionService {
   /** Includes this node's {@link ProvisionalSlots}. */
   public List<RetentionSlot> listSlots() {
     return provisionalSlots.listSlots(membershipView);
+  }
+
+  /** Omits the feeds that can never continue. */
+  public List<RetentionSlot> listUsableSlots() {
+    return listSlots().stream()
+        .filter(slot -> membershipView.getMembership().filter(slot::isLostFeed).isEmpty())
+        .toList();
   }
 
   /** Keeps log for a running archive also if this node's view lacks its slot. Can block. */
@@ -136,8 +142,8 @@ public final class RetentionService {
   }
 
   /**
-   * Completes with whether an archive may need a batch of this node's log. The node's own view
-   * dates from before its restart, so it asks its peers for theirs before it answers true.
+   * Completes with whether an archive or a feed may need a batch of this node's log. The node's own
+   * view dates from before its restart, so it asks its peers for theirs before it answers true.
    */
   public CompletableFuture<Boolean> checkUnarchivedLog(List<Address> peerAddresses) {
     return hasUnarchivedLog()
@@ -150,7 +156,7 @@ public final class RetentionService {
     updatePins();
     return changeLog
         .getBounds()
-        .filter(bounds -> changeLog.getArchivePinPosition().isBefore(bounds.end().position()))
+        .filter(bounds -> changeLog.getConsumerPinPosition().isBefore(bounds.end().position()))
         .isPresent();
   }
 
@@ -158,11 +164,10 @@ public final class RetentionService {
   private synchronized void updatePins() {
     commitsByDrop.values().removeIf(CompletableFuture::isDone);
     List<RetentionSlot> slots =
-        listSlots().stream()
+        listUsableSlots().stream()
             .filter(
                 slot ->
                     !commitsByDrop.containsKey(new SlotChange.Drop(slot.name(), slot.ownerEpoch())))
-            .filter(slot -> membershipView.getMembership().filter(slot::isLostFeed).isEmpty())
             .toList();
     pinsByKind.forEach(
         (kind, pin) ->

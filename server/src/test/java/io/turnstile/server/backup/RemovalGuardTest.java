@@ -18,13 +18,20 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 final class RemovalGuardTest {
   private static final UUID ARCHIVE_ID = new UUID(5, 6);
-  private static final RetainedLog UNREAD_LOG = new RetainedLog(0, 30, Map.of(ARCHIVE_ID, 10L));
-  private static final RetainedLog JOINER_LOG = new RetainedLog(20, 30, Map.of());
+  private static final RetainedLog UNREAD_LOG =
+      new RetainedLog(0, 30, Map.of(ARCHIVE_ID, 10L), Map.of());
+  private static final RetainedLog JOINER_LOG = new RetainedLog(20, 30, Map.of(), Map.of());
+  private static final Map<String, Long> FEED_POSITIONS = Map.of("feed-orders", 10L);
 
   private final Simulation simulation = new Simulation(1);
   private final NetworkLinks links = new NetworkLinks(simulation);
@@ -38,6 +45,41 @@ final class RemovalGuardTest {
   @Test
   void keepsTheLastNodeWithUnreadLog() {
     addNodes(UNREAD_LOG, UNREAD_LOG, JOINER_LOG);
+    assertThat(simulation.await(canRemove(2, 0))).isTrue();
+    assertThat(simulation.await(canRemove(2, 1))).isFalse();
+  }
+
+  /** Each log begins before or after the slot, and the first node, which is removed, has it all. */
+  @ParameterizedTest
+  @MethodSource("listRemovalCases")
+  void removesANodeExactlyIfAnotherHasTheUnreadLog(
+      boolean isFeed, boolean isSilent, long endpointStart, long otherStart) {
+    LongFunction<RetainedLog> createLog =
+        start ->
+            isFeed
+                ? new RetainedLog(start, 30, Map.of(), FEED_POSITIONS)
+                : new RetainedLog(start, 30, UNREAD_LOG.archivePositions(), Map.of());
+    addNodes(createLog.apply(0), createLog.apply(endpointStart), createLog.apply(otherStart));
+    if (isSilent) {
+      links.isolateHost(getAddress(0).host());
+    }
+
+    assertThat(simulation.await(canRemove(1, 0)))
+        .isEqualTo(Math.min(endpointStart, otherStart) <= 10);
+  }
+
+  static Stream<Arguments> listRemovalCases() {
+    return IntStream.range(0, 16)
+        .mapToObj(
+            bits ->
+                Arguments.of(
+                    (bits & 1) != 0, (bits & 2) != 0, 10 + (bits >> 2 & 1), 10 + (bits >> 3)));
+  }
+
+  @Test
+  void nodesThatReportNoFeedsCountByTheirLogs() {
+    var oldReleaseLog = new RetainedLog(0, 30, Map.of(), Map.of());
+    addNodes(oldReleaseLog, oldReleaseLog, new RetainedLog(20, 30, Map.of(), FEED_POSITIONS));
     assertThat(simulation.await(canRemove(2, 0))).isTrue();
     assertThat(simulation.await(canRemove(2, 1))).isFalse();
   }
@@ -61,7 +103,7 @@ final class RemovalGuardTest {
 
   @Test
   void aNodeThatHasTheLogButNoPositionOfTheArchiveDoesNotCount() {
-    addNodes(UNREAD_LOG, new RetainedLog(5, 30, Map.of()));
+    addNodes(UNREAD_LOG, new RetainedLog(5, 30, Map.of(), Map.of()));
     assertThat(simulation.await(canRemove(1, 0))).isFalse();
   }
 
@@ -92,8 +134,8 @@ final class RemovalGuardTest {
 
   @Test
   void keepsTheLastNodeWithTheMiddleOfTheUnreadLog() {
-    var middleLog = new RetainedLog(15, 30, UNREAD_LOG.archivePositions());
-    var endLog = new RetainedLog(25, 30, UNREAD_LOG.archivePositions());
+    var middleLog = new RetainedLog(15, 30, UNREAD_LOG.archivePositions(), Map.of());
+    var endLog = new RetainedLog(25, 30, UNREAD_LOG.archivePositions(), Map.of());
     addNodes(createUnreadLog(15), middleLog, endLog);
     assertThat(simulation.await(canRemove(0, 1))).isFalse();
     assertThat(simulation.await(canRemove(0, 2))).isTrue();
@@ -162,7 +204,7 @@ final class RemovalGuardTest {
   }
 
   private static RetainedLog createUnreadLog(long endPosition) {
-    return new RetainedLog(0, endPosition, UNREAD_LOG.archivePositions());
+    return new RetainedLog(0, endPosition, UNREAD_LOG.archivePositions(), Map.of());
   }
 
   private void addNodes(RetainedLog... logs) {
