@@ -31,7 +31,7 @@ record ArchiveIdentity(UUID archiveId, Location location, List<UUID> ownerEpochs
    * What tells an archive from its copies.
    *
    * @param lockInode that of the archive's lock file, which a copy changes and a rename does not
-   * @param machineId empty if the system has none
+   * @param machineId empty if the system has none. For a bucket its server, which 0.4.0 omits.
    */
   record Location(long lockInode, long device, String path, String machineId) {
     /**
@@ -62,15 +62,15 @@ record ArchiveIdentity(UUID archiveId, Location location, List<UUID> ownerEpochs
     return startRun(environment, directory, readLocation(directory));
   }
 
-  /** In a bucket, a copy is recognized by its bucket and prefix only. */
+  /** In a bucket, a copy is recognized by its server, bucket and prefix only. */
   static ArchiveIdentity startRun(Environment environment, LogArchive archive) {
     String path = archive.directory().toString();
-    return archive.isInBucket()
+    return archive.disk() instanceof ObjectDisk bucket
         ? startRun(
             environment,
             archive.disk(),
             archive.directory(),
-            new Location(path.hashCode(), 0, path, ""))
+            new Location(path.hashCode(), 0, path, bucket.getServerName()))
         : startRun(environment, archive.directory());
   }
 

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
  * the log.
  */
 final class ArchiveReplay {
+  private final LogArchive archive;
   private final BackupManifest backup;
   private final LogPosition lastPosition;
   private final Instant beforeTime;
@@ -32,10 +33,12 @@ final class ArchiveReplay {
   private boolean hasUntimedCommit;
 
   private ArchiveReplay(
+      LogArchive archive,
       BackupManifest backup,
       LogPosition lastPosition,
       Instant beforeTime,
       Consumer<Batch> consumer) {
+    this.archive = archive;
     this.backup = backup;
     this.lastPosition = lastPosition;
     this.beforeTime = beforeTime;
@@ -58,9 +61,9 @@ final class ArchiveReplay {
       LogPosition lastPosition,
       Instant beforeTime,
       Consumer<Batch> consumer) {
-    var replay = new ArchiveReplay(backup, lastPosition, beforeTime, consumer);
+    var replay = new ArchiveReplay(archive, backup, lastPosition, beforeTime, consumer);
     if (!beforeTime.equals(Instant.MAX)) {
-      replay.checkBatchesOfBackup(archive);
+      replay.checkBatchesOfBackup();
     }
     archive.visitBatches(replay.end.position(), lastPosition, replay::visitBatch);
     replay.checkTarget();
@@ -68,7 +71,7 @@ final class ArchiveReplay {
   }
 
   /** Checks the readable batches that the backup includes. The restore replays none of them. */
-  private void checkBatchesOfBackup(LogArchive archive) {
+  private void checkBatchesOfBackup() {
     for (LogPosition start : archive.listSegmentStarts()) {
       if (!start.isBefore(checkedPosition) && start.isBefore(end.position())) {
         try {
@@ -109,11 +112,20 @@ final class ArchiveReplay {
         return false;
       }
       // Only a commit ends the replay: a clock that was ahead may have stamped any other batch.
-      if (hasReachedTime && hasCommit(batch)) {
-        return false;
+      // Such a batch can finalize an upgrade, so it is replayed only if an earlier time follows.
+      if (hasReachedTime) {
+        return !hasCommit(batch);
       }
-      isBeforeTime |= !hasReachedTime;
+      isBeforeTime = true;
     }
+    LogPosition previousPosition = batch.getPreviousCursor().position();
+    if (end.position().isBefore(previousPosition)) {
+      archive.visitBatches(end.position().plus(1), previousPosition, this::replayBatch);
+    }
+    return replayBatch(batch);
+  }
+
+  private boolean replayBatch(Batch batch) {
     if (!batch.getEndCursor().equals(end)) {
       Batch kept =
           batch.getEndCursor().position().isAfter(lastPosition)

@@ -1,8 +1,11 @@
 package io.turnstile.backup;
 
 import io.turnstile.backup.BackupException.Kind;
+import io.turnstile.log.ImmutableSegmentChecker;
 import io.turnstile.log.SegmentScrubber;
 import io.turnstile.runtime.MalformedDataException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,11 +15,29 @@ import java.util.function.Consumer;
  * damage. Not thread-safe.
  */
 final class ArchiveScrubber {
-  /** One for each part, oldest first; none in a bucket. */
+  private static final Duration MIN_LISTING_INTERVAL = Duration.ofMinutes(1);
+
+  /** Archiving pauses during a listing, whose duration grows with the archive. */
+  private static final int INTERVAL_TO_LISTING_RATIO = 100;
+
+  private final LogArchive archive;
+
+  /** One for each part, oldest first; none in a bucket, whose listings are checked instead. */
   private final List<SegmentScrubber> scrubbers = new ArrayList<>();
 
   /** The earlier part that {@link #runStep} has checked last. */
   private int scrubberIndex;
+
+  private long nextListingNanos = System.nanoTime();
+
+  ArchiveScrubber(LogArchive archive) {
+    this.archive = archive;
+  }
+
+  /** Must precede the opening of the last part, which would begin a lost one again. */
+  void checkParts() {
+    runCheck(archive::checkParts);
+  }
 
   /** Follows the scrubbers of all earlier parts. */
   void addScrubber(SegmentScrubber scrubber) {
@@ -25,14 +46,50 @@ final class ArchiveScrubber {
 
   void checkMarkedSegments() {
     runScrubbers(scrubbers, SegmentScrubber::checkMarkedSegments);
+    checkBucket();
   }
 
   void checkModifiedSegments() {
     runScrubbers(scrubbers, SegmentScrubber::checkModifiedSegments);
+    checkBucket();
   }
 
   void runStep() {
     runScrubbers(selectScrubbers(), SegmentScrubber::runStep);
+    if (System.nanoTime() - nextListingNanos >= 0) {
+      checkBucket();
+    }
+  }
+
+  private void checkBucket() {
+    if (!archive.isInBucket()) {
+      return;
+    }
+    long startNanos = System.nanoTime();
+    runCheck(
+        () -> {
+          archive.clearCache();
+          for (Path path : archive.listPartDirectories()) {
+            new ImmutableSegmentChecker(archive.disk(), path).checkSegments();
+          }
+          archive.checkParts();
+        });
+    long endNanos = System.nanoTime();
+    nextListingNanos =
+        endNanos
+            + Math.max(
+                MIN_LISTING_INTERVAL.toNanos(),
+                (endNanos - startNanos) * INTERVAL_TO_LISTING_RATIO);
+  }
+
+  /** Repeats a failed check, which can have seen a concurrent prune's deletion but no marker. */
+  private void runCheck(Runnable check) {
+    try {
+      check.run();
+    } catch (MalformedDataException _) {
+      archive.clearCache();
+      explainDamage(check);
+    }
   }
 
   /** Returns the scrubber of the last part, and those of the earlier parts in turn. */
@@ -46,8 +103,12 @@ final class ArchiveScrubber {
 
   private static void runScrubbers(
       List<SegmentScrubber> selectedScrubbers, Consumer<SegmentScrubber> check) {
+    explainDamage(() -> selectedScrubbers.forEach(check));
+  }
+
+  private static void explainDamage(Runnable check) {
     try {
-      selectedScrubbers.forEach(check);
+      check.run();
     } catch (MalformedDataException e) {
       throw new BackupException(
           Kind.MISMATCH,

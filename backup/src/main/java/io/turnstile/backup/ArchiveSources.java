@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -57,6 +58,9 @@ final class ArchiveSources {
   /** Also written by the network's threads. */
   private final Map<Address, Source> sources = new ConcurrentHashMap<>();
 
+  /** The members that have failed their last report, or are down and have had none. */
+  private final Set<Address> silentAddresses = ConcurrentHashMap.newKeySet();
+
   private List<Address> memberAddresses;
   private BackupProtocol.@Nullable ArchiveProgress lastProgress;
   private long lastReportNanos;
@@ -87,14 +91,30 @@ final class ArchiveSources {
                       .handle(
                           (log, failure) -> {
                             if (failure == null) {
+                              silentAddresses.remove(address);
                               return sources.put(address, new Source(address, log));
                             }
+                            silentAddresses.add(address);
                             lastFailure =
                                 String.valueOf(Futures.unwrapFailure(failure).getMessage());
                             return sources.remove(address);
                           }));
     }
     return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new));
+  }
+
+  void markSilent(List<Address> addresses) {
+    silentAddresses.addAll(addresses);
+  }
+
+  /** Waits for the pending reports, except those to silent members. */
+  void waitForAnsweringMembers() {
+    Map<Address, CompletableFuture<?>> pendingCalls;
+    synchronized (this) {
+      pendingCalls = new HashMap<>(calls);
+    }
+    pendingCalls.keySet().removeAll(silentAddresses);
+    pendingCalls.values().forEach(CompletableFuture::join);
   }
 
   /**

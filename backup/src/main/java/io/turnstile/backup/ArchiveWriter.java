@@ -55,7 +55,7 @@ public final class ArchiveWriter implements AutoCloseable {
   private final ArchiveSources sources;
   private final ArchiveSlot slot;
   private final EndpointMonitor endpointMonitor;
-  private final ArchiveScrubber scrubber = new ArchiveScrubber();
+  private final ArchiveScrubber scrubber;
   private final TableNames tableNames;
 
   /** How often each member has refused to continue the archive's present end. */
@@ -87,26 +87,28 @@ public final class ArchiveWriter implements AutoCloseable {
     this.environment = environment;
     Path directory = archive.directory();
     this.cluster = cluster;
-    EndpointMonitor.admitVersion(environment, cluster, cluster.status());
+    archive.checkCluster(cluster.getClusterId());
+    scrubber = new ArchiveScrubber(archive);
+    scrubber.checkParts();
     network = cluster.network();
     this.archive = archive;
     sources = new ArchiveSources(network, cluster.listMemberAddresses());
+    sources.markSilent(cluster.listDownAddresses());
     tableNames = new TableNames(archive.disk(), directory);
     slot = new ArchiveSlot(environment, cluster, sources, archive);
     endpointMonitor = new EndpointMonitor(environment, cluster, archive, sources, slot);
     part = ArchivePart.openLastPart(environment, archive);
-    archive.createEarlierScrubbers().forEach(scrubber::addScrubber);
-    part.enableVerification().ifPresent(scrubber::addScrubber);
-    String clusterId = cluster.status().clusterId();
-    if (part.getBounds().isPresent() && !getEnd().clusterId().toString().equals(clusterId)) {
+    try {
+      // The part's manifest can have been missing until now.
+      part.getBounds()
+          .ifPresent(bounds -> archive.checkCluster(bounds.end(), cluster.getClusterId()));
+      EndpointMonitor.admitVersion(environment, cluster, cluster.status());
+      archive.createEarlierScrubbers().forEach(scrubber::addScrubber);
+      part.enableVerification().ifPresent(scrubber::addScrubber);
+      storeParts();
+    } catch (RuntimeException e) {
       part.close();
-      throw new MalformedDataException(
-          "directory="
-              + directory
-              + " is an archive of cluster "
-              + getEnd().clusterId()
-              + "; --endpoints has cluster "
-              + clusterId);
+      throw e;
     }
   }
 
@@ -136,7 +138,8 @@ public final class ArchiveWriter implements AutoCloseable {
             }
           };
       return archive.disk() instanceof ObjectDisk bucket
-          ? OutputDirectory.continueArchive("--archive", bucket, location.path(), task)
+          ? OutputDirectory.continueArchive(
+              "--archive", bucket, location.path(), cluster.getClusterId(), task)
           : OutputDirectory.continueArchive("--archive", location.path(), task);
     }
   }
@@ -160,7 +163,7 @@ public final class ArchiveWriter implements AutoCloseable {
     EventLoop heartbeatLoop = environment.createEventLoop("archive-heartbeat");
     heartbeatLoop.scheduleRepeatedly(
         REPORT_INTERVAL, () -> sources.repeatReport(HEARTBEAT_INTERVAL));
-    reportProgress().join();
+    reportToAnsweringMembers();
     tryAcquireSlot();
     heartbeatLoop.scheduleRepeatedly(REPORT_INTERVAL, slot::updateIfDue);
     boolean isTargetCommitted = false;
@@ -176,7 +179,7 @@ public final class ArchiveWriter implements AutoCloseable {
           && !getEnd().position().isBefore(targetPosition)) {
         syncAndVerifyPart();
         scrubber.checkModifiedSegments();
-        reportProgress().join();
+        reportToAnsweringMembers();
         target.ifPresent(this::checkContainsTarget);
         if (!isTargetCommitted) {
           // Without the slot's own record, the nodes would report a lag.
@@ -185,7 +188,7 @@ public final class ArchiveWriter implements AutoCloseable {
         }
         if (!getEnd().position().isBefore(targetPosition)) {
           // A member with a pending call gets the final position only with the second report.
-          reportProgress().join();
+          reportToAnsweringMembers();
           return getEnd().position();
         }
       }
@@ -222,6 +225,11 @@ public final class ArchiveWriter implements AutoCloseable {
               + target.position()
               + " than the cluster, because of a forced recovery; repeat the command");
     }
+  }
+
+  private void reportToAnsweringMembers() {
+    var _ = reportProgress();
+    sources.waitForAnsweringMembers();
   }
 
   private CompletableFuture<Void> reportProgress() {
@@ -398,7 +406,15 @@ public final class ArchiveWriter implements AutoCloseable {
     if (isFirstAppend) {
       syncAndVerifyPart();
       archive.storeStart();
+      storeParts();
     }
+  }
+
+  private void storeParts() {
+    List<Path> paths = archive.listPartDirectories();
+    archive
+        .getPartManifest()
+        .addParts(isLastPartEmpty() ? paths.subList(0, paths.size() - 1) : paths);
   }
 
   private void syncAndVerifyPart() {

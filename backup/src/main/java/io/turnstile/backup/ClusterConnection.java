@@ -3,6 +3,7 @@ package io.turnstile.backup;
 import io.turnstile.backup.BackupException.Kind;
 import io.turnstile.join.JoinStatus;
 import io.turnstile.log.Cursor;
+import io.turnstile.log.Member;
 import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.Futures;
 import io.turnstile.runtime.Release;
@@ -67,6 +68,13 @@ public record ClusterConnection(ClusterEndpoints endpoints, NettyNetwork network
 
   public List<Address> listMemberAddresses() {
     return listMemberAddresses(status);
+  }
+
+  List<Address> listDownAddresses() {
+    return status.members().stream()
+        .filter(member -> member.liveness() == Member.Liveness.DOWN)
+        .map(member -> Address.parse(member.peerAddress()))
+        .toList();
   }
 
   static List<Address> listMemberAddresses(NodeStatus status) {

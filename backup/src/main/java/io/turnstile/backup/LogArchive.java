@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -43,25 +44,35 @@ public record LogArchive(Disk disk, Path directory) {
   public record PruneResult(int segmentCount, LogPosition position) {}
 
   private static final Logger logger = LoggerFactory.getLogger(LogArchive.class);
-  private static final String PART_NAME_PATTERN = "log-\\d{6}";
+  static final String PART_NAME_PATTERN = "log-\\d{6}";
   private static final String PRUNED_PART_NAME = "log-pruned";
 
   /** Fails unless {@code directory} has a log that this release reads. */
   public static LogArchive openExisting(String optionName, StorageLocation location) {
-    Path directory = location.path();
-    var archive = new LogArchive(location.openDisk(), directory);
-    if (archive.isInBucket()) {
-      // The disk keeps what it reads first, and a manifest must not be newer than its listing.
-      Stream.concat(Stream.of(directory), archive.listPartDirectories().stream())
-          .filter(LogArchive::isArchivePart)
-          .forEach(path -> new LogInspector(archive.disk, path).findSyncMark());
+    var archive = new LogArchive(location.openDisk(), location.path());
+    archive.checkReadable(optionName, location);
+    return archive;
+  }
+
+  void checkReadable(String optionName, StorageLocation location) {
+    try {
+      if (isInBucket()) {
+        // The disk keeps what it reads first, and a manifest must not be newer than its listing.
+        var _ = getPartManifest().listParts();
+        if (isArchivePart(directory)) {
+          var _ = new LogInspector(disk, directory).findSyncMark();
+        }
+        listPartDirectories().forEach(path -> new LogInspector(disk, path).findSyncMark());
+      }
+      Release.CURRENT.checkReads(
+          optionName + " " + location, new VersionMarker(disk, getRootDirectory()).readVersion());
+      getPartManifest().checkLastPart();
+    } catch (MalformedDataException e) {
+      throw OutputDirectory.translateFailure(e);
     }
-    Release.CURRENT.checkReads(
-        optionName + " " + location, new VersionMarker(archive.disk, directory).readVersion());
-    if (archive.listParts().isEmpty()) {
+    if (listParts().isEmpty()) {
       throw BackupException.createInvalidValueError(optionName, location + " has no change log");
     }
-    return archive;
   }
 
   /** Deletes the segments that no restore from the backup at {@code backupLocation} needs. */
@@ -167,7 +178,53 @@ public record LogArchive(Disk disk, Path directory) {
 
   /** Returns the archive's directory, also if {@link #directory} is that of one part. */
   Path getRootDirectory() {
-    return isArchivePart(directory) ? directory.toAbsolutePath().resolveSibling("") : directory;
+    return isOnePart() ? directory.toAbsolutePath().resolveSibling("") : directory;
+  }
+
+  /** An archive's own directory can have the name of a part, but a part has no lock or part. */
+  private boolean isOnePart() {
+    return isArchivePart(directory)
+        && listPartDirectories().isEmpty()
+        && !disk.exists(directory.resolve(OutputDirectory.ARCHIVE_LOCK_FILE_NAME));
+  }
+
+  PartManifest getPartManifest() {
+    return new PartManifest(disk, directory);
+  }
+
+  /** Throws {@link MalformedDataException} if a part, its start or its end is lost. */
+  void checkParts() {
+    getPartManifest().checkParts();
+    List<Path> paths = listPartDirectories();
+    for (Path path : paths.reversed().stream().skip(1).toList()) {
+      var part = new LogInspector(disk, path);
+      if (part.findSyncMark().isEmpty() && part.findFirstSegmentStart().isPresent()) {
+        throw new MalformedDataException(
+            "path=" + path.resolve("manifest") + " is damaged or missing");
+      }
+    }
+    // Releases up to 0.4.0 have stored only the start.
+    if (disk.exists(getStartFile().path()) && listParts().isEmpty()) {
+      throw new MalformedDataException("all segments in directory=" + directory + " are missing");
+    }
+  }
+
+  /** Throws {@link MalformedDataException} if the archive has another cluster's log. */
+  void checkCluster(UUID expectedClusterId) {
+    for (Path path : listPartDirectories()) {
+      var part = new LogInspector(disk, path);
+      part.findManifestStart()
+          .filter(_ -> part.findFirstSegmentStart().isPresent())
+          .ifPresent(start -> checkCluster(start, expectedClusterId));
+    }
+  }
+
+  void checkCluster(Cursor cursor, UUID expectedClusterId) {
+    if (!cursor.clusterId().equals(expectedClusterId)) {
+      throw new MalformedDataException(
+          "directory=%s is an archive of cluster %s; --endpoints has cluster %s"
+              .formatted(directory, cursor.clusterId(), expectedClusterId));
+    }
   }
 
   /** Returns the position after which each segment of any part begins, in ascending order. */
@@ -397,6 +454,7 @@ public record LogArchive(Disk disk, Path directory) {
     for (LogInspector part : obsoleteParts) {
       segmentCount += deletePart(part);
     }
+    getPartManifest().markLostPartsPruned(backup.position());
     return segmentCount;
   }
 
@@ -487,7 +545,7 @@ public record LogArchive(Disk disk, Path directory) {
    */
   private List<LogInspector> listParts() {
     Stream<Path> earlierPaths =
-        isArchivePart(directory)
+        isOnePart()
             ? disk.listDirectory(getRootDirectory(), PART_NAME_PATTERN).stream()
                 .filter(path -> path.compareTo(directory.toAbsolutePath()) < 0)
                 .filter(_ -> !new LogInspector(disk, directory).listSegmentStarts().isEmpty())

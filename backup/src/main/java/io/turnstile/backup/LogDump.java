@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Selects the records of a log, and counts the rows that each changes. */
 public final class LogDump {
@@ -163,13 +164,18 @@ public final class LogDump {
     String tableName = filter.tableName.orElse(null);
     return (tableName == null && filter.minRowCount == 0)
         || tables.entrySet().stream()
-            .filter(
-                table ->
-                    tableName == null
-                        || tableName.equals(table.getKey())
-                        || table.getValue().otherNames.contains(tableName)
-                        || table.getValue().possibleNames.contains(tableName))
+            .filter(table -> tableName == null || hasName(table, tableName))
             .anyMatch(table -> hasMinRowCount(table.getValue()));
+  }
+
+  /** The log has the names of the tables in {@code public} without their schema. */
+  private static boolean hasName(Map.Entry<String, RowCounter.Counts> table, String tableName) {
+    return Stream.of(tableName, tableName.replaceFirst("^public\\.", ""))
+        .anyMatch(
+            name ->
+                name.equals(table.getKey())
+                    || table.getValue().otherNames.contains(name)
+                    || table.getValue().possibleNames.contains(name));
   }
 
   private boolean hasMinRowCount(RowCounter.Counts counts) {

@@ -58,6 +58,10 @@ public final class ObjectDisk implements Disk {
     this.store = store;
   }
 
+  String getServerName() {
+    return store.getServerName();
+  }
+
   /**
    * Takes {@code lockFile} from any other process, whose later changes then fail. A change that has
    * already begun still completes, so this only ends a duplicate: {@link #createFile} excludes it.

@@ -11,6 +11,9 @@ interface ObjectStore {
   /** An object, or a common prefix, whose {@code key} ends in a slash. */
   record Entry(String key, long sizeBytes) {}
 
+  /** Tells this bucket from those of the same name on other servers. Never empty. */
+  String getServerName();
+
   Optional<byte[]> findObject(String key);
 
   void putObject(String key, byte[] contents);

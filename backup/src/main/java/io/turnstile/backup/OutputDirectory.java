@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -107,9 +108,16 @@ final class OutputDirectory {
         });
   }
 
-  /** Runs {@code writer} on a prefix that is empty or holds a log archive, and takes its lock. */
+  /**
+   * Runs {@code writer} on a prefix that is empty or holds a log archive of {@code clusterId}, and
+   * takes its lock.
+   */
   static <T> T continueArchive(
-      String optionName, ObjectDisk disk, Path directory, Function<Environment, T> writer) {
+      String optionName,
+      ObjectDisk disk,
+      Path directory,
+      UUID clusterId,
+      Function<Environment, T> writer) {
     Path lockFile = directory.resolve(ARCHIVE_LOCK_FILE_NAME);
     if (!disk.listDirectory(directory).isEmpty() && !disk.exists(lockFile)) {
       throw new BackupException(
@@ -119,6 +127,8 @@ final class OutputDirectory {
     }
     try (var environment = new SystemEnvironment()) {
       environment.getVersionGate().attachMarker(new VersionMarker(disk, directory));
+      // Taking the lock ends the archiver that has it.
+      new LogArchive(disk, directory).checkCluster(clusterId);
       disk.takeLock(lockFile, environment.generateUuid());
       return writer.apply(environment);
     } catch (RuntimeException e) {

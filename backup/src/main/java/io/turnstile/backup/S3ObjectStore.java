@@ -11,10 +11,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.TrustManager;
+import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -39,6 +43,9 @@ final class S3ObjectStore implements ObjectStore {
   /** Amazon's answer to one of two simultaneous conditional writes, which is to be repeated. */
   private static final String CONFLICT_CODE = "ConditionalRequestConflict";
 
+  /** Amazon's regions share one namespace of buckets. */
+  private static final String AMAZON_SERVER_NAME = "s3.amazonaws.com";
+
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(30);
 
   /** A socket's timeout does not limit a write. */
@@ -46,8 +53,10 @@ final class S3ObjectStore implements ObjectStore {
 
   private final S3Client client;
   private final String bucketName;
+  private final String serverName;
 
-  private S3ObjectStore(S3Client client, String bucketName) {
+  private S3ObjectStore(S3Client client, String bucketName, String serverName) {
+    this.serverName = serverName;
     this.client = client;
     this.bucketName = bucketName;
   }
@@ -85,13 +94,32 @@ final class S3ObjectStore implements ObjectStore {
                             AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(settings.getMaxAttemptCount())
                                 .circuitBreakerEnabled(false)
-                                .retryOnException(
-                                    failure ->
-                                        failure instanceof S3Exception e
-                                            && getErrorCode(e).equals(CONFLICT_CODE))
+                                .retryOnException(S3ObjectStore::isRetryable)
                                 .build()));
     endpoint.ifPresent(builder::endpointOverride);
-    return new S3ObjectStore(builder.build(), bucketName);
+    return new S3ObjectStore(
+        builder.build(),
+        bucketName,
+        endpoint.map(S3ObjectStore::formatServerName).orElse(AMAZON_SERVER_NAME));
+  }
+
+  private static String formatServerName(URI endpoint) {
+    return (endpoint.getAuthority() + endpoint.getPath())
+        .replaceFirst("/+$", "")
+        .toLowerCase(Locale.ROOT);
+  }
+
+  /** The SDK reports a listing that ends early as a parse error, and does not repeat it. */
+  private static boolean isRetryable(Throwable failure) {
+    return failure instanceof S3Exception e
+        ? getErrorCode(e).equals(CONFLICT_CODE)
+        : Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+            .anyMatch(XMLStreamException.class::isInstance);
+  }
+
+  @Override
+  public String getServerName() {
+    return serverName;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.turnstile.backup;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.log.ChangeLog;
@@ -14,6 +15,7 @@ import io.turnstile.testing.SimulatedNetwork;
 import io.turnstile.testing.SimulatedProcess;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transport.Address;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -21,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 final class ArchiveSourcesTest {
   private static final UUID OWNER_EPOCH = new UUID(5, 6);
@@ -55,6 +58,20 @@ final class ArchiveSourcesTest {
     var response = new CompletableFuture<Boolean>().orTimeout(1, TimeUnit.MINUTES);
     assertThatThrownBy(() -> original.waitForResponse(source, response))
         .hasMessageContaining("has stopped answering");
+  }
+
+  /** The simulation stands still during the wait, so a call that is awaited never ends. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void doesNotWaitAgainForAMemberThatHasFailedItsLastReport() {
+    links.isolateHost(ADDRESSES.getFirst().host());
+    reportPosition(original, 10);
+    CompletableFuture<Void> report = original.reportProgress(createProgress(11));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    original.waitForAnsweringMembers();
+
+    assertThat(report).isNotDone();
   }
 
   private void reportPosition(ArchiveSources sources, long position) {

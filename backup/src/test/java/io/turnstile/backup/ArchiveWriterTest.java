@@ -18,6 +18,7 @@ import io.turnstile.log.Terms;
 import io.turnstile.replication.LogReader;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
+import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.sequencer.SlotChange;
 import io.turnstile.server.NodeStatus;
@@ -29,6 +30,7 @@ import io.turnstile.transport.RpcMethod;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,6 +38,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -43,10 +46,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -64,6 +71,8 @@ final class ArchiveWriterTest {
 
   /** Holds the archive instead of {@link #directory}, if present. */
   private Optional<MemoryObjectStore> bucket = Optional.empty();
+
+  private UUID endpointClusterId = CLUSTER_ID;
 
   @AfterEach
   void closeMembers() {
@@ -351,7 +360,7 @@ final class ArchiveWriterTest {
   }
 
   @Test
-  void continuesBesideAnObsoletePartWithoutSegments() {
+  void stopsBesideAnObsoletePartWithoutSegmentsUntilItIsPruned() {
     StubMember survivor = addMember(original);
     archiveOnce(original);
     survivor.batches = recovered.subList(0, 20);
@@ -361,7 +370,7 @@ final class ArchiveWriterTest {
         .forEach(disk::deleteRecursively);
     survivor.batches = recovered;
 
-    archiveOnce(recovered);
+    assertArchivingFails(recovered, Kind.MISMATCH, "is missing");
     assertThatThrownBy(this::dumpArchive).hasMessageContaining("missing");
 
     var _ = new LogArchive(disk, directory).deleteBefore(getEnd(recovered, 15));
@@ -376,10 +385,110 @@ final class ArchiveWriterTest {
     archiveOnce(recovered);
     dumpArchive();
     new SystemDisk().deleteRecursively(directory.resolve("log-000001"));
-    archiveOnce(recovered);
+    assertArchivingFails(recovered, Kind.MISMATCH, "is missing");
     assertThatThrownBy(this::dumpArchive).hasMessageContaining("is missing before position=");
     var _ = new LogArchive(new SystemDisk(), directory).deleteBefore(getEnd(recovered, 15));
     dumpArchive();
+    archiveOnce(recovered);
+  }
+
+  /**
+   * The archiver that succeeds lets the nodes purge, so a restore must then succeed too. A restore
+   * that succeeds has the exact history.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "false, 1, false",
+    "false, 2, false",
+    "false, 2, true",
+    "true, 1, false",
+    "true, 2, false",
+    "true, 2, true"
+  })
+  void noLostFileOrDirectoryGoesUnnoticed(boolean isInBucket, int partCount, boolean isPruned)
+      throws IOException {
+    bucket = isInBucket ? Optional.of(new MemoryObjectStore()) : Optional.empty();
+    StubMember member = addMember(original);
+    List<Batch> history = partCount == 1 ? original : recovered;
+    addSegments(member, original.subList(0, 12), 0);
+    if (partCount == 2) {
+      addSegments(member, recovered.subList(0, 19), 10);
+    }
+    List<Batch> archived = member.batches;
+    Cursor backup = getEnd(history, isPruned ? 7 : 1);
+    if (isPruned) {
+      assertThat(openArchive().deleteBefore(backup)).isPositive();
+    }
+    archiveOnce(archived);
+    member.batches = history;
+    Map<Path, byte[]> files = readFiles();
+    List<Path> lostPaths = new ArrayList<>(files.keySet());
+    lostPaths.addAll(openArchive().listPartDirectories());
+    assertThat(lostPaths).hasSizeGreaterThan(8);
+
+    for (Path lostPath : lostPaths) {
+      writeFiles(files, lostPath);
+      member.slotPosition = LogPosition.ZERO;
+      tryRestore(backup)
+          .ifPresent(
+              end ->
+                  assertThat(end).as("%s", lostPath).isEqualTo(archived.getLast().getEndCursor()));
+      try {
+        archiveOnce(history);
+      } catch (BackupException _) {
+        assertThat(member.slotPosition).as("%s", lostPath).isEqualTo(LogPosition.ZERO);
+        continue;
+      }
+      assertThat(tryRestore(backup)).as("%s", lostPath).contains(history.getLast().getEndCursor());
+    }
+  }
+
+  @Test
+  void refusesAnArchiveOfThePreviousReleaseThatHasLostItsOnlyPart() {
+    addMember(original);
+    archiveOnce(original);
+    var disk = new SystemDisk();
+    disk.deleteRecursively(directory.resolve("archive-parts"));
+    disk.deleteRecursively(directory.resolve("log-000001"));
+    assertArchivingFails(original, Kind.MISMATCH, "all segments");
+  }
+
+  @Test
+  void readsAndPrunesAnArchiveThatIsNamedLikeAPart() {
+    directory = directory.resolve("log-203006");
+    addMember(original);
+    archiveOnce(original);
+    assertThat(tryRestore(getEnd(original, 1))).contains(original.getLast().getEndCursor());
+    assertThat(openArchive().deleteBefore(getEnd(original, 1))).isZero();
+    assertThat(directory.resolveSibling("archive-start")).doesNotExist();
+  }
+
+  @Test
+  void aCopyOnAnotherServerGetsItsOwnSlot() {
+    var store = new MemoryObjectStore();
+    bucket = Optional.of(store);
+    StubMember member = addMember(original);
+    // Release 0.4.0 stores no server.
+    for (String serverName : List.of("", "first", "first")) {
+      store.serverName = serverName;
+      archiveOnce(original);
+    }
+    assertThat(member.requestedSlotNames.stream().distinct()).hasSize(1);
+    store.serverName = "second";
+    archiveOnce(original);
+    assertThat(member.requestedSlotNames.stream().distinct()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anArchiverOfAnotherClusterChangesNothing(boolean isInBucket) throws IOException {
+    bucket = isInBucket ? Optional.of(new MemoryObjectStore()) : Optional.empty();
+    addMember(original);
+    archiveOnce(original);
+    Map<Path, byte[]> files = readFiles();
+    endpointClusterId = new UUID(7, 8);
+    assertArchivingFails(original, Kind.MISMATCH, "--endpoints has cluster " + endpointClusterId);
+    assertThat(readFiles()).usingRecursiveComparison().isEqualTo(files);
   }
 
   @Test
@@ -423,6 +532,71 @@ final class ArchiveWriterTest {
     var _ = new LogArchive(new SystemDisk(), directory).deleteBefore(getEnd(recovered, 25));
     archiveOnce(recovered);
     assertArchiveHas(survivor.batches);
+  }
+
+  /** Adds a part with several segments, which holds {@code history} from {@code startIndex} on. */
+  private void addSegments(StubMember member, List<Batch> history, int startIndex) {
+    if (bucket.isEmpty()) {
+      writeSmallSegments(history.subList(startIndex, history.size()));
+      member.batches = history;
+      return;
+    }
+    for (int endIndex = startIndex + 3; endIndex <= history.size(); endIndex += 3) {
+      member.batches = history.subList(0, endIndex);
+      archiveOnce(member.batches);
+    }
+  }
+
+  private Map<Path, byte[]> readFiles() throws IOException {
+    Map<Path, byte[]> files = new TreeMap<>();
+    bucket.ifPresent(
+        store ->
+            store.objects.forEach(
+                (key, contents) -> files.put(getBucketRoot().resolve(key), contents)));
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        files.put(path, Files.readAllBytes(path));
+      }
+    }
+    return files;
+  }
+
+  /** Replaces the archive with {@code files}, except those at or below {@code lostPath}. */
+  private void writeFiles(Map<Path, byte[]> files, Path lostPath) throws IOException {
+    var disk = new SystemDisk();
+    disk.listDirectory(directory).forEach(disk::deleteRecursively);
+    bucket.ifPresent(store -> store.objects.clear());
+    for (var file : files.entrySet()) {
+      Path path = file.getKey();
+      if (path.startsWith(lostPath)) {
+        continue;
+      }
+      if (bucket.isPresent()) {
+        bucket.get().putObject(getBucketRoot().relativize(path).toString(), file.getValue());
+      } else {
+        Files.createDirectories(path.getParent());
+        Files.write(path, file.getValue());
+      }
+    }
+  }
+
+  private Path getBucketRoot() {
+    return directory.getRoot().resolve(directory.getName(0));
+  }
+
+  /** Returns the end of the history that continues {@code backup}, or empty after an error. */
+  private Optional<Cursor> tryRestore(Cursor backup) {
+    try {
+      LogArchive archive = openArchive();
+      archive.checkReadable("--archive", new StorageLocation.Directory(directory));
+      archive.checkContains(backup);
+      List<Cursor> ends = new ArrayList<>();
+      archive.visitBatches(
+          backup.position(), LogPosition.MAX, batch -> ends.add(batch.getEndCursor()));
+      return Optional.of(ends.getLast());
+    } catch (BackupException | MalformedDataException _) {
+      return Optional.empty();
+    }
   }
 
   private static Cursor getEnd(List<Batch> history, int batchCount) {
@@ -520,7 +694,7 @@ final class ArchiveWriterTest {
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .build()
             .convertValue(
-                Map.of("clusterId", CLUSTER_ID, "state", "SERVING", "members", memberFields),
+                Map.of("clusterId", endpointClusterId, "state", "SERVING", "members", memberFields),
                 NodeStatus.class);
     NettyNetwork network = NettyNetwork.createClient(Optional.empty());
     network.bindCluster(CLUSTER_ID);
@@ -535,7 +709,8 @@ final class ArchiveWriterTest {
           };
       var _ =
           archive.disk() instanceof ObjectDisk disk
-              ? OutputDirectory.continueArchive("--archive", disk, directory, task)
+              ? OutputDirectory.continueArchive(
+                  "--archive", disk, directory, endpointClusterId, task)
               : OutputDirectory.continueArchive("--archive", directory, task);
     }
   }

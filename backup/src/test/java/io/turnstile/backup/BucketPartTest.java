@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.log.Batch;
+import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
+import io.turnstile.log.ImmutableSegmentChecker;
+import io.turnstile.log.LogInspector;
 import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.LogRecord;
@@ -13,12 +16,16 @@ import io.turnstile.runtime.SystemEnvironment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BucketPartTest {
   private static final Path DIRECTORY = Path.of("/bucket/archive");
+  private static final Path PART_DIRECTORY = DIRECTORY.resolve("log-000001");
   private static final Cursor START = Cursor.createInitial(new UUID(1, 2));
 
   @AutoClose private final SystemEnvironment environment = new SystemEnvironment();
@@ -61,6 +68,43 @@ class BucketPartTest {
   }
 
   @Test
+  void continuesAfterADelayedWriteOfTheEmptyManifest() {
+    ArchivePart part = openPart();
+    String key = "archive/log-000001/manifest";
+    byte[] emptyManifest = store.objects.get(key);
+    part.reset(START);
+    appendSegments(part, 3);
+    store.objects.put(key, emptyManifest);
+
+    part = openPart();
+    appendSegments(part, 1);
+
+    assertThat(part.getBounds()).contains(new ChangeLog.Bounds(START, readEnd()));
+    checkSegments();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 64, 70, 195})
+  void findsEachLostSegmentAfterAPrune(int prunedCount) {
+    appendSegments(createPart(), 200);
+    checkSegments();
+    var _ =
+        new LogInspector(new ObjectDisk(store), PART_DIRECTORY)
+            .deleteSegmentsBefore(new LogPosition(prunedCount + 1));
+    Map<String, byte[]> objects = Map.copyOf(store.objects);
+    List<String> keys =
+        store.objects.keySet().stream().filter(key -> key.endsWith(".log")).toList();
+    assertThat(keys).hasSize(200 - prunedCount);
+
+    for (String key : keys) {
+      store.objects.remove(key);
+      assertThatThrownBy(this::checkSegments, "%s", key).isInstanceOf(MalformedDataException.class);
+      store.objects.putAll(objects);
+    }
+    checkSegments();
+  }
+
+  @Test
   void acceptsItsOwnSegmentAfterALostResponse() {
     store =
         new MemoryObjectStore() {
@@ -99,6 +143,17 @@ class BucketPartTest {
             });
     assertThatThrownBy(() -> disk.takeLock(DIRECTORY.resolve("lock"), UUID.randomUUID()))
         .hasMessageContaining("ignores If-None-Match");
+  }
+
+  private void checkSegments() {
+    new ImmutableSegmentChecker(new ObjectDisk(store), PART_DIRECTORY).checkSegments();
+  }
+
+  private static void appendSegments(ArchivePart part, int segmentCount) {
+    for (int index = 0; index < segmentCount; index++) {
+      appendBatch(part);
+      part.sync();
+    }
   }
 
   private ArchivePart createPart() {

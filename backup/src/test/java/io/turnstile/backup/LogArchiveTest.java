@@ -130,6 +130,30 @@ final class LogArchiveTest {
   }
 
   @Test
+  void replaysABatchWithoutACommitAfterTheTimeOnlyIfAnEarlierTimeFollows() {
+    var barrier = new LogRecord.Barrier(1, false);
+    List<Batch> added =
+        appendTimedBatches(List.of(barrier, COMMIT, barrier, COMMIT), 900, 500, 600, 700);
+    assertThat(
+            replayRecords(
+                batches.getLast().getEndCursor(),
+                LogPosition.MAX,
+                LogArchive.getTime(added.get(2))))
+        .containsExactly(barrier, COMMIT);
+  }
+
+  @Test
+  void aPartsDirectoryHasTheClusterVersionOfTheArchive() {
+    disk.writeAtomically(DIRECTORY.resolve("cluster-version-999"), new byte[0]);
+    Path partDirectory = DIRECTORY.resolve("log-000001");
+    assertThatThrownBy(
+            () ->
+                new LogArchive(disk, partDirectory)
+                    .checkReadable("--archive", new StorageLocation.Directory(partDirectory)))
+        .hasMessageContaining("clusterVersion=999");
+  }
+
+  @Test
   void withoutItsManifestAnArchiveRestoresOnlyToAGivenPosition() {
     disk.deleteRecursively(getManifestPath());
     LogPosition end = batches.getLast().getEndCursor().position();

@@ -7,6 +7,12 @@ import java.util.concurrent.ConcurrentSkipListMap;
 /** A bucket in memory. Tests override its methods to inject faults. */
 class MemoryObjectStore implements ObjectStore {
   final ConcurrentSkipListMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
+  String serverName = "memory";
+
+  @Override
+  public String getServerName() {
+    return serverName;
+  }
 
   @Override
   public Optional<byte[]> findObject(String key) {

@@ -378,7 +378,10 @@ final class ArchiveTest {
     assertThat(marked.exitCode()).isEqualTo(ExitCode.MISMATCH);
     runCommand("log", "dump", archive, "--from=" + ends.get(1).plus(1)).assertSuccess();
 
-    // The archiver's next manifest omits the lost segment.
+    assertThat(archiveOnce("archive").exitCode()).isEqualTo(ExitCode.MISMATCH);
+
+    // In an archive of an earlier release, the archiver's next manifest omits the lost segment.
+    Files.delete(part.resolveSibling("archive-parts"));
     executeSql(node, "CREATE TABLE later (id int)");
     archiveOnce("archive").assertSuccess();
     TestCluster.CommandResult unlisted = runCommand("log", "dump", archive);
@@ -402,7 +405,9 @@ final class ArchiveTest {
         """);
     archiveOnce("archive").assertSuccess();
 
-    assertThat(dumpTable("archive", "payments", 0)).contains("payments written=10020 deleted=10");
+    assertThat(dumpTable("archive", "payments", 0))
+        .contains("payments written=10020 deleted=10")
+        .isEqualTo(dumpTable("archive", "public.payments", 0));
     countOption = "--count-keys";
     assertThat(dumpTable("archive", "payments", 0)).contains("payments written=4990 deleted=10");
   }

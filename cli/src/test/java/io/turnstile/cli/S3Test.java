@@ -184,6 +184,37 @@ class S3Test {
   }
 
   @Test
+  void bothReleasesContinueAndPruneOneArchiveUntilASegmentIsLost() throws Exception {
+    LocalCluster cluster = testCluster.create(2, 1);
+    cluster.waitUntilServing(cluster.addNodes(1, PreviousRelease.createNodeOptions()), TIMEOUT);
+    String archive = "--archive=" + URL + "mixed/log";
+    String backup = "--backup=" + URL + "mixed/backup";
+    ProcessBuilder archiver =
+        server.configure(testCluster.createClientProcess("log", "archive", "--once", archive));
+    ProcessBuilder previousArchiver =
+        server.configure(testCluster.createClientProcess("log", "archive", "--once", archive));
+    runPreviousRelease(previousArchiver);
+    TestCluster.runProcess(archiver).assertSuccess();
+    runClient("backup", "--output=" + URL + "mixed/backup").assertSuccess();
+    runPreviousRelease(previousArchiver);
+    assertThat(runPreviousRelease(createProcess("log", "prune", archive, backup)))
+        .containsPattern("Deleted [1-9]");
+    TestCluster.runProcess(archiver).assertSuccess();
+    runPreviousRelease(createProcess("log", "dump", archive));
+    assertThat(testCluster.runClientCommand("log", "slots").assertSuccess())
+        .containsOnlyOnce("archive-");
+
+    List<String> keys =
+        server.listKeys("mixed/log/").stream().filter(key -> key.endsWith(".log")).toList();
+    server.deleteObject(keys.get(keys.size() - 2));
+    assertThat(TestCluster.runProcess(archiver).exitCode()).isEqualTo(ExitCode.MISMATCH);
+  }
+
+  private static String runPreviousRelease(ProcessBuilder builder) throws Exception {
+    return TestCluster.runProcess(PreviousRelease.replaceLauncher(builder)).assertSuccess();
+  }
+
+  @Test
   void copiesAShardThatNeedsTwoGroupsOfFiles() throws Exception {
     LocalCluster cluster = testCluster.startWithShards(1, 1);
     try (Connection connection = testCluster.connect(cluster.getNode(0))) {

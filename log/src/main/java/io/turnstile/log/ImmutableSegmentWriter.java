@@ -53,12 +53,13 @@ public final class ImmutableSegmentWriter {
     }
     LogManifest manifest =
         stored
-            .filter(found -> found.segments().size() == 1)
+            .filter(found -> found.segments().size() <= 1)
             .orElseThrow(
                 () ->
                     new MalformedDataException(
                         "directory=" + directory + " has no manifest of immutable segments"));
-    extent = Optional.of(manifest.segments().getFirst());
+    // A delayed write of the first, empty manifest can replace a later one.
+    extent = manifest.segments().stream().findFirst();
     commitPoint = manifest.getCommitPoint();
     // A process can end between a segment and the manifest.
     LogPosition mark = commitPoint.cursor().position();
@@ -67,6 +68,9 @@ public final class ImmutableSegmentWriter {
             mark,
             LogPosition.MAX,
             batch -> {
+              if (extent.isEmpty()) {
+                startExtent(batch.getPreviousCursor());
+              }
               if (batch.getEndCursor().position().isAfter(mark)) {
                 advanceOver(batch);
               }
@@ -98,9 +102,13 @@ public final class ImmutableSegmentWriter {
     if (getBounds().filter(bounds -> !bounds.start().equals(bounds.end())).isPresent()) {
       throw new IllegalStateException("directory=" + directory + " already has batches");
     }
+    startExtent(start);
+    recordFlush();
+  }
+
+  private void startExtent(Cursor start) {
     extent = Optional.of(Segment.createEmpty(start));
     commitPoint = CommitPoint.createInitial(start);
-    recordFlush();
   }
 
   /** Keeps {@code batch} in memory until {@link #flush}. */

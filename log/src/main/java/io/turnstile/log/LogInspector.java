@@ -27,6 +27,25 @@ public record LogInspector(Disk disk, Path directory) {
     return files.stream().map(SegmentFile::getStart).toList();
   }
 
+  /** Returns the position after which the oldest segment file begins. */
+  public Optional<LogPosition> findFirstSegmentStart() {
+    return SegmentFile.listFiles(disk, directory).stream().findFirst().map(SegmentFile::getStart);
+  }
+
+  /**
+   * Throws {@link MalformedDataException} unless the segments reach back to {@code start}, or to
+   * the position before which they were pruned.
+   */
+  public void checkSegmentsReach(LogPosition start) {
+    // A concurrent prune writes its marker before it deletes, so the files are listed first.
+    LogPosition firstStart = findFirstSegmentStart().orElse(LogPosition.MAX);
+    LogPosition expectedStart = LogPosition.max(start, findPrunedPosition());
+    if (firstStart.isAfter(expectedStart)) {
+      throw new MalformedDataException(
+          "path=" + SegmentFile.getPath(directory, expectedStart) + " is missing");
+    }
+  }
+
   /** Returns whether no segment file exists, although the manifest lists entries. */
   public boolean hasLostAllSegments() {
     return findManifest().stream()

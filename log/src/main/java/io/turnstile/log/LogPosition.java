@@ -7,6 +7,10 @@ public record LogPosition(long value) implements Comparable<LogPosition> {
 
   public static final LogPosition MAX = new LogPosition(Long.MAX_VALUE);
 
+  public static LogPosition max(LogPosition first, LogPosition second) {
+    return first.isAfter(second) ? first : second;
+  }
+
   public static LogPosition min(LogPosition first, LogPosition second) {
     return first.isBefore(second) ? first : second;
   }
