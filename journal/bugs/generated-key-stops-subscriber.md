@@ -1,17 +1,21 @@
-# A generated column in a key stopped a PostgreSQL subscriber
+# A generated column in a key stops a PostgreSQL subscriber
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model). **Open.**
 
-**How it showed.** With the key `(bucket, id)`, where `bucket` is generated from `id`, the first `INSERT` stopped the subscriber at every
-retry.
+**How it shows.** With the key `(bucket, id)`, where `bucket` is generated from `id`, the first `INSERT` stops the subscriber at every retry.
+It works if the subscriber declares `bucket` as an ordinary column.
 
-**Cause.** The stream included every generated column of the replica identity, and a PostgreSQL subscriber refuses to receive a column that
-it generates.
+**Cause.** The stream includes every generated column of the replica identity, and a PostgreSQL subscriber refuses to receive a column that it
+generates.
 
-**Fix.** The stream omits such a column if the rest of the identity determines it.
+**What failed.** Omitting such a column when the rest of the identity determines it, as PostgreSQL 15 does, passed the reproduction, which only
+inserts. A second tester (a model) then showed that it was worse, and it was reverted:
 
-**Not covered.** A generated column that depends on a column outside the identity is still sent, and still stops that subscriber. PostgreSQL
-15 omits it, but the remaining key is then ambiguous, so a consumer that works today would silently merge rows. PostgreSQL 18 refuses
-updates and deletions there, which would stop an application at its upgrade.
+| Subscriber | With the column | Without it |
+|---|---|---|
+| PostgreSQL, the same table | Stops at the first `INSERT` | Stops at the first `UPDATE`, because it lacks a column of its own key |
+| PostgreSQL or Turnstile, an ordinary column | Works | Stops with `23502` |
+| Turnstile, the same table of 200,000 rows | Applies 3,000 updates in 0.2 s | Scans the table for each, and needs over 30 s |
 
-**Tests.** `PublisherTest.sendsAGeneratedColumnOfTheKeyOnlyIfRowsAreAmbiguousWithoutIt`.
+No message satisfies the first subscriber. PostgreSQL 18 refuses updates and deletions on such a published table, which would stop an
+application at its upgrade.

@@ -100,15 +100,12 @@ final class PublisherTest {
   }
 
   @Test
-  void sendsAGeneratedColumnOfTheKeyOnlyIfRowsAreAmbiguousWithoutIt() throws Exception {
-    String createTable =
-        "CREATE TABLE u (id int, n int, g int GENERATED ALWAYS AS (id * 2) STORED, PRIMARY KEY (g, %s));"
-            + " INSERT INTO u VALUES (1, 5); DELETE FROM u; DROP TABLE u";
+  void sendsAGeneratedColumnOfTheKey() throws Exception {
     FeedClient feed = publishAndStream();
-    execute(createTable.formatted("id"));
-    assertThat(feed.readChanges()).containsExactly("I u {id=1, n=5}", "D u {id=1}");
-    execute(createTable.formatted("n"));
-    assertThat(feed.readChanges()).containsExactly("I u {id=1, n=5, g=2}", "D u {n=5, g=2}");
+    execute(
+        "CREATE TABLE u (id int, g int GENERATED ALWAYS AS (id * 2) STORED, PRIMARY KEY (g, id));"
+            + " INSERT INTO u VALUES (1); DELETE FROM u");
+    assertThat(feed.readChanges()).containsExactly("I u {id=1, g=2}", "D u {id=1, g=2}");
   }
 
   /** Debezium replaces each null with the text of its column's default. */

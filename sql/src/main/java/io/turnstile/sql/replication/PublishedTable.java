@@ -8,11 +8,9 @@ import io.turnstile.sql.catalog.ObjectName;
 import io.turnstile.sql.catalog.Publication;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.catalog.TableReplication;
-import io.turnstile.sql.parser.StoredText;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 
@@ -53,8 +51,7 @@ public record PublishedTable(
   private static final Codec<PublishedTable> DERIVED_CODEC = Codec.derive(PublishedTable.class);
 
   /**
-   * As in PostgreSQL, a consumer computes the generated columns, and a subscriber refuses them. It
-   * still gets those of the key without which the others would not identify a row.
+   * As in PostgreSQL, a consumer computes the generated columns. It still gets those in the key.
    */
   static List<Integer> listColumnIndexes(TableDefinition table) {
     List<Integer> keyIndexes =
@@ -62,19 +59,8 @@ public record PublishedTable(
             .map(IndexDefinition::columnIndexes)
             .orElse(List.of());
     return table.getVisibleColumnIndexes().stream()
-        .filter(
-            i ->
-                !table.columns().get(i).isGenerated()
-                    || (keyIndexes.contains(i) && !isComputedFrom(table, i, keyIndexes)))
+        .filter(i -> !table.columns().get(i).isGenerated() || keyIndexes.contains(i))
         .toList();
-  }
-
-  private static boolean isComputedFrom(
-      TableDefinition table, int generatedIndex, List<Integer> columnIndexes) {
-    String expression = table.columns().get(generatedIndex).expression().orElseThrow();
-    Collection<String> baseNames = StoredText.ofExpression(expression).listColumnNames();
-    return !baseNames.isEmpty()
-        && baseNames.stream().map(table::getColumnIndex).allMatch(columnIndexes::contains);
   }
 
   static PublishedTable describeTable(TableDefinition table) {
