@@ -186,6 +186,26 @@ final class PublisherTest {
   }
 
   @Test
+  void failsIfOnlyTheReplacedPublicationHasATableThatChangedMeanwhile() throws Exception {
+    FeedClient feed = publishAndStream();
+    execute(
+        "DROP PUBLICATION p; CREATE TABLE u (id int); INSERT INTO u VALUES (1); CREATE PUBLICATION p FOR ALL TABLES");
+    execute("INSERT INTO u VALUES (2)");
+    assertFails(feed::readChanges, "42704");
+  }
+
+  @Test
+  void newerPublicationFailsAtTheBacklogOfATableThatItHasLostSince() throws Exception {
+    execute("CREATE PUBLICATION q FOR TABLE t");
+    createSlot("s");
+    execute("INSERT INTO t VALUES (1)");
+    execute("CREATE PUBLICATION p FOR TABLE t");
+    execute("INSERT INTO t VALUES (2)");
+    execute("ALTER PUBLICATION p DROP TABLE t");
+    assertFails(() -> startFeed(1, 0).readChanges(), "42704");
+  }
+
+  @Test
   void publicationNamesNeedNoQuotes() throws Exception {
     execute("CREATE PUBLICATION \"1-sale\" FOR TABLE t");
     createSlot("s");

@@ -5,6 +5,7 @@ import io.turnstile.sql.catalog.Publication;
 import io.turnstile.sql.replication.PublicationEvent;
 import io.turnstile.sql.replication.PublishedTable;
 import io.turnstile.sql.replication.RowChange;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ final class PublicationSearch implements ChangeListener {
   private long position;
   private long creationPosition;
   private boolean hasSeenFormerName;
+  private Set<Long> initialRelationIds = Set.of();
 
   PublicationSearch(String name, @Nullable Publication latest) {
     this.name = name;
@@ -48,6 +50,11 @@ final class PublicationSearch implements ChangeListener {
   /** Returns the position of the commit that ends {@link State#MISSING}. */
   long getCreationPosition() {
     return creationPosition;
+  }
+
+  /** Returns the tables of the publication that ends {@link State#MISSING}, at that commit. */
+  Set<Long> getInitialRelationIds() {
+    return initialRelationIds;
   }
 
   @Override
@@ -79,6 +86,7 @@ final class PublicationSearch implements ChangeListener {
       state = State.NAMED;
     } else if (event.newName().equals(name)) {
       creationPosition = isLatest ? creationPosition : position;
+      initialRelationIds = Set.copyOf(event.relationIds());
       state = creationPosition == 0 ? State.FORMER_NAME : State.MISSING;
     }
   }

@@ -40,6 +40,9 @@ final class RequestedPublications {
     /** The position at which {@link State#MISSING} ends. */
     long creationPosition;
 
+    /** The tables that the publication has there, which it can have lost since. */
+    Set<Long> initialRelationIds = Set.of();
+
     /** Whether the current transaction has changed rows before it created the publication. */
     boolean isCreatedAfterChanges;
 
@@ -59,6 +62,7 @@ final class RequestedPublications {
         var search = new PublicationSearch(name, latest == null ? null : latest.publication());
         searchRunner.accept(search);
         creationPosition = search.getCreationPosition();
+        initialRelationIds = search.getInitialRelationIds();
         state = search.getState();
       }
       return state;
@@ -85,6 +89,7 @@ final class RequestedPublications {
       if (hasNewName) {
         if (removal != null && removal.precedingChangeCount() != event.precedingChangeCount()) {
           unloggedRelationIds.addAll(removal.relationIds());
+          unloggedRelationIds.addAll(event.relationIds());
         }
         removal = null;
         state = State.NAMED;
@@ -141,9 +146,10 @@ final class RequestedPublications {
     for (Entry entry : entries) {
       if (entry.state != State.NAMED
           && entry.latest != null
-          && entry.latest.oids().contains(table.oid())
           && entry.latest.publication().operations().contains(operation)
-          && entry.resolveState() == State.MISSING) {
+          && entry.resolveState() == State.MISSING
+          && (entry.latest.oids().contains(table.oid())
+              || entry.initialRelationIds.contains(table.relationId()))) {
         throw createMissingError(entry);
       }
     }

@@ -39,14 +39,14 @@ final class PublicationChanges {
       case SchemaStatement.AlterPublicationTables alter -> alterTables(alter);
       case SchemaStatement.AlterPublicationOperations alter -> {
         Publication old = getUnlockedPublication(alter.name());
-        logEvent(old, old.name(), old.name());
+        logEvent(old, old.name(), old.name(), Stream.empty());
         replacePublication(
             new Publication(old.name(), old.id(), old.hasAllTables(), alter.operations()));
       }
       case SchemaStatement.RenamePublication rename -> {
         Publication old = getUnlockedPublication(rename.name());
         requireFreeName(rename.newName());
-        logEvent(old, old.name(), rename.newName());
+        logEvent(old, old.name(), rename.newName(), listTables(old));
         transaction.delete(Publications.encodeKey(old.name()));
         replacePublication(
             new Publication(rename.newName(), old.id(), old.hasAllTables(), old.operations()));
@@ -123,10 +123,11 @@ final class PublicationChanges {
     var publication =
         new Publication(
             create.name(), editor.allocateId(), create.hasAllTables(), create.operations());
-    logEvent(publication, "", create.name());
+    List<TableDefinition> tables =
+        create.hasAllTables() ? listApplicationTables() : getTables(create.tableNames());
+    logEvent(publication, "", create.name(), tables.stream());
     Publications.putPublication(transaction, publication);
-    (create.hasAllTables() ? listApplicationTables() : getTables(create.tableNames()))
-        .forEach(table -> addTable(publication, table));
+    tables.forEach(table -> addTable(publication, table));
   }
 
   private void alterTables(SchemaStatement.AlterPublicationTables alter) {
@@ -174,20 +175,18 @@ final class PublicationChanges {
           isIfExists, SqlState.UNDEFINED_OBJECT, "publication \"" + name + "\" does not exist");
       return;
     }
-    logEvent(publication, name, "");
+    logEvent(publication, name, "", listTables(publication));
     transaction.delete(Publications.encodeKey(name));
     listTables(publication).forEach(table -> removeTable(publication, table));
   }
 
   /** Precedes every write of a publication's key, which a reader would otherwise interpret. */
-  private void logEvent(Publication publication, String oldName, String newName) {
+  private void logEvent(
+      Publication publication, String oldName, String newName, Stream<TableDefinition> tables) {
     if (!editor.isActive(ClusterVersion.SECOND)) {
       return;
     }
-    List<Long> relationIds =
-        oldName.isEmpty() || oldName.equals(newName)
-            ? List.of()
-            : listTables(publication).map(table -> table.getPrimaryIndex().relationId()).toList();
+    List<Long> relationIds = tables.map(table -> table.getPrimaryIndex().relationId()).toList();
     transaction.addRowChange(
         new PublicationEvent(
                 oldName, newName, publication.id(), transaction.getChangeCount(), relationIds)

@@ -18,7 +18,7 @@ import java.util.Optional;
  * @param oldName empty for a creation
  * @param newName empty for a drop
  * @param precedingChangeCount the transaction's row changes and truncations so far, logged or not
- * @param relationIds if the publication loses {@code oldName}, those of its tables' rows
+ * @param relationIds if the two names differ, those of the rows of the publication's tables
  */
 public record PublicationEvent(
     String oldName,
