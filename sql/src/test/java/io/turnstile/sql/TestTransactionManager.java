@@ -302,7 +302,7 @@ public final class TestTransactionManager implements TransactionManager, AutoClo
         case "setIdle" -> idlePeriodCount.incrementAndGet();
         case "getLastCall" -> lastCallRequestCount.incrementAndGet();
         case "setLockTimeout" -> lockTimeout = (Optional<?>) arguments[0];
-        case "ignoreReadProtections" -> shouldIgnoreReadProtections = true;
+        case "ignoreReadProtections", "ignoreAllLocks" -> shouldIgnoreReadProtections = true;
         case "cancelLockWait" -> lockWaitEnd.complete(null);
         default -> {}
       }

@@ -98,6 +98,12 @@ public interface TransactionLocks {
   void ignoreReadProtections();
 
   /**
+   * Like {@link #ignoreReadProtections}, and the commit waits for no row lock either. For an
+   * internal transaction whose caller may be what the lock's holder waits for.
+   */
+  void ignoreAllLocks();
+
+  /**
    * Declares that the transaction waits for its client. After {@code lockRetention}, a waiter for
    * one of its locks takes them all away.
    */

@@ -79,6 +79,49 @@ final class RetryLockTest {
     assertPending(startPut(createKey(1, 3)));
   }
 
+  /** Relation 1 stands for the catalog. */
+  @Test
+  void retriesThatChangeOneDefinitionQueue() {
+    byte[] key = createKey(1, 0);
+    List<ClientHistory> histories =
+        List.of(ClientHistory.create(_ -> false), ClientHistory.create(_ -> false));
+    for (ClientHistory history : histories) {
+      try (Transaction loser = cluster.beginStrict(1, history)) {
+        loser.retainPointReads(1);
+        loser.startStatement(STATEMENT_ID);
+        loser.get(key);
+        loser.put(key, encodeValue(-1));
+        simulation.await(startPut(key));
+        cluster.assertFails(loser.commit(), Reason.CONFLICT);
+      }
+    }
+    Transaction first = beginRetry(histories.getFirst());
+    CompletableFuture<Void> second =
+        cluster.runStatement(cluster.beginStrict(2, histories.getLast()), STATEMENT_ID, () -> {});
+    assertPending(second);
+
+    first.close();
+
+    simulation.await(second);
+  }
+
+  @Test
+  void commitCanPassTheLockOfAWriterThatWaitsForAProtection() {
+    byte[] key = createKey(1, 5);
+    beginRetry(loseAttempt(0, createKey(2, 0)));
+    Transaction blocked = cluster.beginStrict(2);
+    simulation.await(blocked.lockForWrite(List.of(key)));
+    blocked.put(key, encodeValue(-1));
+    assertPending(blocked.commit());
+    Transaction reservation = cluster.beginStrict(1);
+    reservation.ignoreAllLocks();
+    reservation.put(key, encodeValue(-2));
+
+    simulation.await(reservation.commit());
+
+    assertThat(cluster.beginStrict(0).get(key)).isEqualTo(encodeValue(-2));
+  }
+
   @ParameterizedTest(name = "isSameStatement={0}")
   @ValueSource(booleans = {false, true})
   void retryAfterADeadlockHasTheAgeOfItsFirstAttempt(boolean isSameStatement) {

@@ -115,7 +115,7 @@ public final class CounterAllocator {
    * Like {@link #allocate(long, long, long, FunctionContext)}.
    *
    * @param isProtector whether the caller's transaction may have protected its read of the counter.
-   *     The reservation for which it waits then ignores read protections
+   *     The reservation for which it waits then ignores locks
    */
   public long allocate(
       long counterId,
@@ -436,7 +436,8 @@ public final class CounterAllocator {
     return InternalTransactions.run(
         transactionManager,
         transaction -> {
-          transaction.ignoreReadProtections();
+          // A reservation that waits for the protection can hold the counter's lock.
+          transaction.ignoreAllLocks();
           return reservation.apply(transaction);
         });
   }

@@ -280,7 +280,12 @@ final class AttemptLocks {
       contention.recordStaging(statementId);
       contention.recordLoss(
           new LostAttempts.Loss(
-              statementIds, List.of(), List.of(), writes.findAccessedRelationIds(), true));
+              statementIds,
+              List.of(),
+              List.of(),
+              writes.findAccessedRelationIds(),
+              true,
+              OptionalLong.empty()));
     } else if (conflict.findRelationId().isPresent()) {
       contention.recordLoss(
           new LostAttempts.Loss(
@@ -288,7 +293,8 @@ final class AttemptLocks {
               attempt.reads().getPassedRanges(0),
               refresher.listLockedOrWrittenKeys(LostAttempts.MAX_WRITE_COUNT),
               Set.of(conflict.findRelationId().getAsLong()),
-              writes.countWrites(null) > LostAttempts.MAX_WRITE_COUNT));
+              writes.countWrites(null) > LostAttempts.MAX_WRITE_COUNT,
+              attempt.reads().findRetainedRelationId()));
     }
   }
 

@@ -5,6 +5,7 @@ import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Mutation;
 import io.turnstile.log.RowChanges;
+import io.turnstile.sequencer.protocol.Operation.LockPolicy;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.ClientHistory;
 import io.turnstile.transaction.CommandView;
@@ -354,7 +355,12 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public void ignoreReadProtections() {
-    attempt.contention().ignoreReadProtections();
+    attempt.contention().setCommitLocks(LockPolicy.IGNORE_READ_PROTECTIONS);
+  }
+
+  @Override
+  public void ignoreAllLocks() {
+    attempt.contention().setCommitLocks(LockPolicy.BYPASS);
   }
 
   @Override

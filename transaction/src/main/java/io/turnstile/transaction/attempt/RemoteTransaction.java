@@ -391,7 +391,8 @@ public final class RemoteTransaction {
    */
   CompletableFuture<Void> recordRefusal(LockPolicy policy) {
     if (++refusalCount < REFUSAL_COUNT_TO_LOCK_READS
-        || policy == LockPolicy.IGNORE_READ_PROTECTIONS) {
+        || policy == LockPolicy.IGNORE_READ_PROTECTIONS
+        || policy == LockPolicy.BYPASS) {
       return CompletableFuture.completedFuture(null);
     }
     return submit(

@@ -36,7 +36,7 @@ public final class ContentionPolicy {
   private volatile IntSupplier valuesHash = () -> 0;
   private OptionalLong stagingStatementId = OptionalLong.empty();
   private int stagingValuesHash;
-  private boolean shouldIgnoreReadProtections;
+  private Optional<LockPolicy> commitLocks = Optional.empty();
   private volatile OptionalLong firstAttemptId = OptionalLong.empty();
 
   public ContentionPolicy(ContendedStatements statements, ConflictHistory conflicts) {
@@ -118,16 +118,15 @@ public final class ContentionPolicy {
     return List.copyOf(keys);
   }
 
-  public synchronized void ignoreReadProtections() {
-    shouldIgnoreReadProtections = true;
+  /** Overrides {@link #chooseCommitLocks}. */
+  public synchronized void setCommitLocks(LockPolicy policy) {
+    commitLocks = Optional.of(policy);
   }
 
   /** {@code isRetryable}: the client has seen no result, so a retry can run on forwarded values. */
   public synchronized LockPolicy chooseCommitLocks(boolean isRetryable) {
-    if (shouldIgnoreReadProtections) {
-      return LockPolicy.IGNORE_READ_PROTECTIONS;
-    }
-    return isRetryable ? LockPolicy.CONFLICTING_WRITES_WITH_VALUES : LockPolicy.CONFLICTING_WRITES;
+    return commitLocks.orElse(
+        isRetryable ? LockPolicy.CONFLICTING_WRITES_WITH_VALUES : LockPolicy.CONFLICTING_WRITES);
   }
 
   /**

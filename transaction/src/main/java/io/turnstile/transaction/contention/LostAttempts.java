@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -54,13 +55,15 @@ public record LostAttempts(
    *
    * @param lostRelationIds where a read has changed; all its relations if it had staged writes
    * @param isLarge whether {@code writtenKeys} is incomplete
+   * @param definitionRelationId a relation that is not lockable as a whole, but whose keys are
    */
   public record Loss(
       Set<Long> statementIds,
       List<KeyRange> reads,
       List<byte[]> writtenKeys,
       Set<Long> lostRelationIds,
-      boolean isLarge) {}
+      boolean isLarge,
+      OptionalLong definitionRelationId) {}
 
   LostAttempts add(Loss loss, boolean couldLossWait, LongPredicate isLockable) {
     Map<Long, byte[]> prefixes = new TreeMap<>(lostPrefixes);
@@ -76,7 +79,11 @@ public record LostAttempts(
     }
     Stream<KeyRange> newWrites =
         loss.writtenKeys.stream()
-            .filter(key -> isLockable.test(Keys.getRelationId(key)))
+            .filter(
+                key ->
+                    isLockable.test(Keys.getRelationId(key))
+                        || loss.definitionRelationId.equals(
+                            OptionalLong.of(Keys.getRelationId(key))))
             .map(key -> new KeyRange(key, KeyLayout.getSuccessor(key)));
     return new LostAttempts(
         count + 1,
