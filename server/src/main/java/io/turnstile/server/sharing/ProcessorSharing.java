@@ -48,9 +48,13 @@ public final class ProcessorSharing {
       boolean canYield,
       JoinStage joinStage) {}
 
-  /** {@code reservedMask} has the format of {@link BitSet#toByteArray}. */
+  /** The masks have the format of {@link BitSet#toByteArray}. */
   private record Reservation(
-      List<String> clusterAddresses, int clusterHash, byte[] reservedMask, int maxJoinerCount) {}
+      List<String> clusterAddresses,
+      int clusterHash,
+      byte[] allowedMask,
+      byte[] reservedMask,
+      int maxJoinerCount) {}
 
   private record Joiner(List<String> clusterAddresses, long startNanos, boolean isAdmitted) {}
 
@@ -128,6 +132,7 @@ public final class ProcessorSharing {
           new Reservation(
               List.copyOf(node.clusterAddresses()),
               node.clusterHash(),
+              allowedSet.toByteArray(),
               allowance.selectReservedSet(allowedSet, node.clusterHash()).toByteArray(),
               allowance.getJoinerCount()));
     } else {
@@ -148,21 +153,18 @@ public final class ProcessorSharing {
         < MAX_IDLE_FRACTION * (end.totalTime() - start.totalTime());
   }
 
-  /** Leaves out other clusters, and nodes whose reserved processors this node may not use. */
+  /** Leaves out other clusters, and nodes that have no processor in common with this one. */
   private List<Reservation> readApplicableReservations(NodeState node) {
     return reservations.readOtherEntries().stream()
         .filter(entry -> !Collections.disjoint(node.clusterAddresses(), entry.clusterAddresses()))
-        .filter(
-            entry ->
-                entry.reservedMask().length == 0
-                    || BitSet.valueOf(entry.reservedMask()).intersects(processors.getAllowedSet()))
+        .filter(entry -> BitSet.valueOf(entry.allowedMask()).intersects(processors.getAllowedSet()))
         .toList();
   }
 
   private Optional<String> updateAffinity(List<Reservation> applicable) {
     var reservedSet = new BitSet();
     applicable.forEach(entry -> reservedSet.or(BitSet.valueOf(entry.reservedMask())));
-    if (reservedSet.isEmpty()) {
+    if (reservedSet.isEmpty() || !reservedSet.intersects(processors.getAllowedSet())) {
       processors.removeRestriction();
       return Optional.empty();
     }

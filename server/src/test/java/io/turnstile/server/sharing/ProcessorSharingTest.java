@@ -200,9 +200,10 @@ final class ProcessorSharingTest implements Clock {
     assertJoinersAreUnrestricted(startJoiner(6), startJoiner(6));
   }
 
-  @Test
-  void ignoresANodeOnOtherProcessors() {
-    overloadNode(new TestNode(6, 6));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void ignoresANodeOnOtherProcessors(int processorCount) {
+    overloadNode(new TestNode(6, processorCount));
 
     assertJoinersAreUnrestricted(startJoiner(6), startJoiner(6));
   }
