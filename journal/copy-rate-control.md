@@ -70,3 +70,38 @@ instead of 16, because only a measured cost leads there now. `UploadRateControll
 | 50 MiB/s add the tolerated 4 ms | 25 to 65 MiB/s |
 
 These are models. The controller has not been compared with no control on real machines under a rising load.
+
+## Pacing by queueing delay
+
+The controller above was deleted in 9ec885ec, because commit latency also rises with the clients' load. That left a pause at 1 s, and
+[a copy filled its source's link](bugs/copy-fills-link-queue.md).
+
+| Question | Choice | Rejected, by reasoning |
+|---|---|---|
+| Signal | An empty call to the sequencer every 10 ms; the shortest round trip of each 50 ms | Commit latency, as above. The kernel's round trip of the file connections includes the joiner's downlink, which other joiners fill. That of the commit connection includes delayed acknowledgments, and so the commit. |
+| Actuator | A rate for all file connections of the node, in parts of 2 ms | A byte window needs polling of each socket. Pacing the grants leaves bursts of 1 MiB, which are 260 ms at 32 Mbit/s. |
+| Law | Corrects a quarter of the distance to 5 ms and half of the delay's growth in each interval | |
+| Causality | Three intervals above 10 ms start a pause. If the delay stays, it becomes the base, and the former rate returns. | A fixed base takes any other delay for the copy's. |
+| Who paces | Serving nodes and voters, also as relays and for backups | A joiner has no commits to protect. |
+
+### Wrong guesses
+
+The figures are the fraction of the spare rate and the mean queue, from the model in `UploadRateControllerTest` unless a real link is named.
+
+| First version | Result | Change |
+|---|---|---|
+| Start at 16 MiB/s, pause for at most 3 s | At 4 Mbit/s the queue stayed full: the sockets' buffers outlasted the pause, which then took the full queue for the base. | Start at 4 MiB/s, grow only while a quarter of the rate is delivered, and pause until `SIOCOUTQ` stops falling. |
+| Check the base only if it exceeds the lowest round trip seen | A queue of 30 ms replaced an ended delay of 100 ms for good. | Any base above 5 ms is measured again, at about 4% of the time. |
+| A pause ends with the first interval without deliveries | On a real link it measured a base of 155 ms, from a probe that had started behind the last uploads. The backlog reached 2.6 s. | Wait two round trips more. The backlog was then at most 0.3 s. |
+| Accelerate as soon as the queue is empty | A token bucket hid the excess, and a pause followed every ten intervals: 0.90 on the real link, 0.80 with a round trip of 30 ms. | Accelerate after ten intervals: 0.93 to 0.95, and 0.89. |
+| The shortest round trip has no noise | With waits for a processor of 25 ms on average, 0.50. | Tolerate half of the round trips' spread: 0.98, at a queue of 8 ms. |
+
+### Result
+
+The model's links of 4 Mbit/s to 25 Gbit/s get 0.88 to 1.00 at a mean queue of 5 to 10 ms, also while the load rises or changes in steps. A real uplink of
+32 Mbit/s with a queue of 150 ms, between network namespaces on a busy machine, gave 0.93 over 120 s and 0.95 over 324 s, with a median queue of 4 and 6 ms.
+
+**Cost.** 100 calls a second for each uploading node, a ramp of about 0.4 s to 1 GB/s, and 5 to 12% of a link that the copy would have filled.
+
+**Not covered or not measured.** A link that drops instead of queueing gives no signal. Neither does a saturated disk on the source, and saturated processors
+there count as noise; `--max-copy-rate` remains for all three. Nothing ran on separate machines or on a real link above 32 Mbit/s.

@@ -5,6 +5,8 @@
 Nice values were chosen within one node: statements at 5, and a joiner's copy at 0 so that it would not wait for that joiner's compilers. On a shared machine the two meet.
 Each copy thread had three times the weight of a serving node's statement, each joiner's tail 87 times, and twenty C2 threads competed with the statements as equals.
 
+Nice values do not bound the joiners' sum, which [an affinity mask](processor-sharing.md) now does.
+
 ## Design
 
 Each kind of thread has three values, by what depends on the node (`ThreadRole`). The order within a joiner stays, so its own machine behaves as before, except that C2 gets only idle processors.
