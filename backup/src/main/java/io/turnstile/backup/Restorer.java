@@ -1,17 +1,25 @@
 package io.turnstile.backup;
 
 import io.turnstile.backup.BackupException.Kind;
+import io.turnstile.log.Batch;
 import io.turnstile.log.Cursor;
+import io.turnstile.log.LogKey;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.LogRecord;
+import io.turnstile.log.Mutation;
+import io.turnstile.log.Terms;
 import io.turnstile.membership.identity.OfflineIdentity;
 import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.VersionGate;
 import io.turnstile.runtime.VersionMarker;
+import io.turnstile.sql.subscription.SubscriptionStore;
+import io.turnstile.storage.ReadView;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -98,9 +106,10 @@ public final class Restorer {
       shards.restoreShards(
           offline, environment.getDisk(), request.dataDirectory.resolve("restoring"));
       end = archive == null ? cursor : replayArchive(archive, manifest, offline);
+      Cursor storeEnd = request.isReplica ? end : disableSubscriptions(offline, end);
       offline.checkNoShardIsLost();
       cursor = request.isReplica ? end : Cursor.createInitial(environment.generateUuid());
-      offline.restartLog(end, cursor);
+      offline.restartLog(storeEnd, cursor);
     }
     checkNotCancelled();
     if (request.isReplica) {
@@ -110,6 +119,30 @@ public final class Restorer {
           environment, request.dataDirectory, cursor.clusterId(), shardCount);
     }
     return new Result(end, cursor.clusterId());
+  }
+
+  /**
+   * A subscription would take its slot from the backup's cluster, and consume that one's changes.
+   * Returns the cursor at which the shards then are.
+   */
+  private static Cursor disableSubscriptions(OfflineStore offline, Cursor end) {
+    offline.waitUntilApplied(end.position());
+    List<Mutation> mutations;
+    try (ReadView view = offline.getStore().acquireView()) {
+      mutations = SubscriptionStore.listDisablingMutations(view);
+    }
+    if (mutations.isEmpty()) {
+      return end;
+    }
+    // The log is discarded, so the term only has to pass its check of recoveries.
+    Batch batch =
+        Batch.create(
+            offline.getChangeLog().getRecoveryCount() * Terms.RECOVERY_GAP,
+            end,
+            List.of(new LogRecord.Commit(new LogKey(0, 0, LogPosition.ZERO), mutations)));
+    offline.replayBatch(batch);
+    offline.waitUntilApplied(batch.getEndCursor().position());
+    return batch.getEndCursor();
   }
 
   private Cursor replayArchive(LogArchive archive, BackupManifest manifest, OfflineStore offline) {

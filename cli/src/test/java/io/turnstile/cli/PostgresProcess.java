@@ -14,7 +14,11 @@ import java.util.List;
 final class PostgresProcess implements AutoCloseable {
   /** The user {@code test} needs no password, and every other user does. */
   private static final String ACCESS_RULES =
-      "host all test 127.0.0.1/32 trust\nhost all all 127.0.0.1/32 scram-sha-256\n";
+      """
+      host all test 127.0.0.1/32 trust
+      host replication test 127.0.0.1/32 trust
+      host all all 127.0.0.1/32 scram-sha-256
+      """;
 
   private final Path directory;
   private final Path binaryDirectory;
@@ -72,12 +76,40 @@ final class PostgresProcess implements AutoCloseable {
 
   /** Discards everything since {@link #saveData}, and leaves the server on a new timeline. */
   void restoreData() throws Exception {
-    stopServer();
-    new SystemDisk().deleteRecursively(directory.resolve("data"));
-    Files.move(directory.resolve("saved"), directory.resolve("data"));
+    replaceDataBySaved();
     Files.createFile(directory.resolve("data/standby.signal"));
     startServer();
     runProgram("pg_ctl", "promote", "--pgdata=data");
+  }
+
+  /** Like {@link #restoreData}, but as after the restore of a volume snapshot. */
+  void restoreDataOnSameTimeline() throws Exception {
+    replaceDataBySaved();
+    startServer();
+  }
+
+  private void replaceDataBySaved() throws Exception {
+    stopServer();
+    new SystemDisk().deleteRecursively(directory.resolve("data"));
+    Files.move(directory.resolve("saved"), directory.resolve("data"));
+  }
+
+  /** Replaces this server's data, and makes it a streaming standby of {@code primary}. */
+  void followPrimary(PostgresProcess primary) throws Exception {
+    stopServer();
+    new SystemDisk().deleteRecursively(directory.resolve("data"));
+    runProgram(
+        "pg_basebackup",
+        "--pgdata=data",
+        "--dbname=" + primary.getConnectionString(),
+        "--write-recovery-conf",
+        "--checkpoint=fast",
+        "--no-sync");
+    startServer();
+  }
+
+  String readLog() throws Exception {
+    return Files.readString(directory.resolve("server.log"));
   }
 
   Connection connect() throws SQLException {

@@ -5,6 +5,7 @@ import io.turnstile.sql.activity.ClusterSessions;
 import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.expression.MemoryPool;
 import io.turnstile.sql.function.AdvisoryLocks;
+import io.turnstile.sql.sort.TemporaryFileLimit;
 import io.turnstile.sql.type.OutputStyle;
 import java.time.Duration;
 import java.util.Map;
@@ -137,6 +138,9 @@ public final class BackgroundContext implements ExecutionContext {
 
   @Override
   public @Nullable String getSetting(String name) {
+    if (name.equals(TemporaryFileLimit.SETTING_NAME)) {
+      return TemporaryFileLimit.UNLIMITED;
+    }
     throw createSessionAccessError();
   }
 

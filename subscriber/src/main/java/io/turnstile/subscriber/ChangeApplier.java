@@ -135,8 +135,7 @@ final class ChangeApplier {
     return table == null || table.state() == State.PENDING
         ? new Target(null, null)
         : new Target(
-            table,
-            replica.createWriter(table, relation.columnNames(), relation.identityColumnNames()));
+            table, replica.createWriter(table, relation.columnNames(), relation.identity()));
   }
 
   private void requireUnusedName(Change.Relation relation) {
@@ -195,7 +194,7 @@ final class ChangeApplier {
   private static boolean canChangeKey(Change change, SubscribedTable table) {
     Change.Relation relation = change.relation();
     return change.operation() == Operation.INSERT
-        || !relation.identityColumnNames().containsAll(table.keyColumnNames())
+        || !relation.identity().columnNames().containsAll(table.keyColumnNames())
         || table.keyColumnNames().stream()
             .map(relation.columnNames()::indexOf)
             .anyMatch(

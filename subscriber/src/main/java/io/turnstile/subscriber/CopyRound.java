@@ -9,6 +9,7 @@ import io.turnstile.sql.subscription.SubscribedTable;
 import io.turnstile.sql.subscription.SubscribedTable.State;
 import io.turnstile.sql.subscription.SubscriptionStore;
 import io.turnstile.sql.type.UnsignedValues;
+import io.turnstile.subscriber.source.KeyOrder;
 import io.turnstile.subscriber.source.SourceSlot;
 import io.turnstile.subscriber.source.SourceSnapshot;
 import io.turnstile.subscriber.source.SourceTable;
@@ -47,6 +48,11 @@ final class CopyRound {
   private final WorkerContext worker;
   private final SubscriptionStore store;
   private final SourceSlot slot;
+  private final CopyCompletion completion;
+
+  /** The tables that have all their rows from this round, and so need no verification. */
+  private final List<SubscribedTable> startedTables = new ArrayList<>();
+
   private final Queue<PartCopier.Task> tasks = new ConcurrentLinkedQueue<>();
 
   /** A part without a key cannot be resumed, so the round lasts until these are complete. */
@@ -58,13 +64,14 @@ final class CopyRound {
     this.worker = worker;
     this.slot = slot;
     store = worker.getStore();
+    completion = new CopyCompletion(worker);
   }
 
   /** Returns false, and does nothing, if every table is ready. */
   boolean run() {
     listUnfinishedTables().stream()
-        .filter(table -> table.state() == State.COPYING)
-        .forEach(table -> worker.commitChange(replica -> concludePreviousRound(replica, table)));
+        .filter(table -> table.state() == State.COPYING && table.keyColumnNames().isEmpty())
+        .forEach(table -> worker.commitChange(replica -> concludeKeylessCopy(replica, table)));
     if (listUnfinishedTables().isEmpty()) {
       return false;
     }
@@ -79,7 +86,11 @@ final class CopyRound {
       }
       planTasks(snapshot.connections().getFirst());
       runTasks(snapshot);
+    } catch (CopyMismatchException e) {
+      throw completion.resolveMismatch(e);
     }
+    startedTables.forEach(
+        table -> worker.runTransaction(replica -> completion.tryMarkReady(replica, table)));
     return true;
   }
 
@@ -89,23 +100,16 @@ final class CopyRound {
         .toList();
   }
 
-  /** The rows and the progress of a table that starts again are removed together. */
-  private void concludePreviousRound(ReplicaTransaction replica, SubscribedTable table) {
-    List<CopyPart> parts = store.listParts(replica.getTransaction(), table);
-    if (parts.stream().allMatch(CopyPart::isComplete)) {
-      store.putTable(
-          replica.getTransaction(),
-          table.withState(State.READY, parts.stream().mapToLong(CopyPart::rowCount).sum()),
-          List.of());
-    } else if (table.keyColumnNames().isEmpty()) {
-      replica.truncateTable(table);
-      store.putTable(replica.getTransaction(), table.withState(State.PENDING, 0), List.of());
+  private void concludeKeylessCopy(ReplicaTransaction replica, SubscribedTable table) {
+    if (!completion.tryMarkReady(replica, table)) {
+      completion.restartCopy(replica, table);
     }
   }
 
   private void planTasks(SqlConnection connection) {
-    Map<Long, SourceTable> sources =
-        SourceTable.readTables(connection, worker.getSubscription().publicationNames());
+    List<String> publicationNames = worker.getSubscription().publicationNames();
+    Map<Long, SourceTable> sources = SourceTable.readTables(connection, publicationNames);
+    boolean shouldVerify = SourceTable.areAllOperationsPublished(connection, publicationNames);
     List<PartCopier.Task> planned = new ArrayList<>();
     for (SubscribedTable stored : listUnfinishedTables()) {
       SourceTable source = sources.get(stored.source().oid());
@@ -116,16 +120,27 @@ final class CopyRound {
             .withHint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.");
       }
       SubscribedTable table = planTable(connection, source, stored);
-      for (CopyPart part :
-          worker.runTransaction(replica -> store.listParts(replica.getTransaction(), table))) {
-        if (!part.isComplete()) {
-          planned.add(
-              new PartCopier.Task(
-                  source,
-                  table,
-                  part,
-                  stored.state() != State.PENDING && !table.keyColumnNames().isEmpty()));
+      boolean isResumed = stored.state() != State.PENDING && !table.keyColumnNames().isEmpty();
+      List<CopyPart> parts =
+          worker
+              .runTransaction(replica -> store.listParts(replica.getTransaction(), table))
+              .stream()
+              .filter(part -> !part.isComplete())
+              .toList();
+      if (!isResumed) {
+        startedTables.add(table);
+      }
+      if (parts.isEmpty()) {
+        if (shouldVerify) {
+          completion.requireEqualRowCounts(connection, source, table);
         }
+        worker.commitChange(replica -> completion.tryMarkReady(replica, table));
+      } else {
+        KeyOrder order = KeyOrder.read(connection, source, table.keyColumnNames());
+        parts.forEach(
+            part ->
+                planned.add(
+                    new PartCopier.Task(source, table, order, part, isResumed, shouldVerify)));
       }
     }
     planned.sort(Comparator.comparing(task -> !isKeyless(task)));
@@ -160,9 +175,9 @@ final class CopyRound {
     worker.commitChange(
         replica -> {
           if (stored.state() == State.PENDING) {
-            ReplicaTransaction.requireEmpty(replica.getTransaction(), replica.getTarget(table));
+            replica.getCopyTarget(table).beginCopy(worker.getVersionGate());
           } else if (keyColumnNames.isEmpty()) {
-            replica.truncateTable(table);
+            completion.restartCopy(replica, stored);
           }
           store.putTable(replica.getTransaction(), table, plan.parts());
         });

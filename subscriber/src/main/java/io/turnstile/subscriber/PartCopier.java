@@ -3,10 +3,11 @@ package io.turnstile.subscriber;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.copy.TextRowParser;
 import io.turnstile.sql.executor.ReplicaWriter;
-import io.turnstile.sql.parser.Identifiers;
+import io.turnstile.sql.executor.ReplicaWriter.Comparison;
 import io.turnstile.sql.subscription.CopyPart;
 import io.turnstile.sql.subscription.ReplicaTransaction;
 import io.turnstile.sql.subscription.SubscribedTable;
+import io.turnstile.subscriber.source.KeyOrder;
 import io.turnstile.subscriber.source.SourceTable;
 import io.turnstile.subscriber.source.SqlConnection;
 import java.util.ArrayList;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +25,16 @@ final class PartCopier implements AutoCloseable {
   /**
    * A part to copy.
    *
-   * @param canHaveRows whether the tail may have added rows of its range. They equal the source's.
+   * @param canHaveRows whether the tail may have added rows of its range
+   * @param shouldVerify whether those must equal the source's, because each change is published
    */
-  record Task(SourceTable source, SubscribedTable table, CopyPart part, boolean canHaveRows) {}
+  record Task(
+      SourceTable source,
+      SubscribedTable table,
+      KeyOrder order,
+      CopyPart part,
+      boolean canHaveRows,
+      boolean shouldVerify) {}
 
   /** Well below the size at which a transaction is staged, and so written twice. */
   private static final int BATCH_BYTES = 1 << 20;
@@ -43,6 +50,8 @@ final class PartCopier implements AutoCloseable {
 
   /** The large rows that have begun to arrive, and are not committed. */
   private int largeRowCount;
+
+  private boolean hasCopiedBatch;
 
   PartCopier(WorkerContext worker, SqlConnection connection) {
     this.worker = worker;
@@ -67,12 +76,17 @@ final class PartCopier implements AutoCloseable {
       // The rollback releases the lock, behind which a schema change would block the table's users.
       connection.execute("SAVEPOINT part");
       task.source.lockAndRequireUnchanged(connection);
-      SqlConnection.RowReader rows = connection.copyRows(formatQuery(task));
+      SqlConnection.RowReader rows =
+          connection.copyRows(
+              task.source.formatQuery()
+                  + task.order.formatRange(task.part.afterKey(), task.part.lastKey()));
       for (CopyPart part = task.part; !part.isComplete(); ) {
-        if (shouldPause.getAsBoolean()) {
+        // One batch always precedes a pause, so that a round advances however slowly it starts.
+        if (hasCopiedBatch && shouldPause.getAsBoolean()) {
           return false;
         }
         part = copyBatch(task, part, rows);
+        hasCopiedBatch = true;
       }
       connection.execute("ROLLBACK TO part; RELEASE part");
       return true;
@@ -107,8 +121,12 @@ final class PartCopier implements AutoCloseable {
     @Nullable String[] fields = null;
     for (byte[] line : lines) {
       fields = parser.parseRow(line);
-      if (!task.canHaveRows || !writer.containsRow(writer.parseKey(fields))) {
-        writer.insertRow(writer.parseRow(fields));
+      ReplicaWriter.ParsedRow row = writer.parseRow(fields);
+      Comparison comparison = task.canHaveRows ? writer.compareRow(row) : Comparison.ABSENT;
+      if (comparison == Comparison.ABSENT) {
+        writer.insertRow(row);
+      } else if (comparison == Comparison.DIFFERENT && task.shouldVerify) {
+        throw new CopyMismatchException(task.table, "a row that differs from the source's");
       }
     }
     List<String> afterKey = part.afterKey();
@@ -128,24 +146,6 @@ final class PartCopier implements AutoCloseable {
             isLast);
     worker.getStore().putPart(replica.getTransaction(), advanced);
     return advanced;
-  }
-
-  private static String formatQuery(Task task) {
-    String key = SourceTable.formatColumns(task.table.keyColumnNames());
-    return task.source.formatQuery()
-        + formatBound(key, ">", task.part.afterKey())
-        + formatBound(key, "<=", task.part.lastKey())
-        + (key.isEmpty() ? "" : " ORDER BY " + key);
-  }
-
-  private static String formatBound(String key, String operator, List<String> values) {
-    return values.isEmpty()
-        ? ""
-        : " AND (%s) %s (%s)"
-            .formatted(
-                key,
-                operator,
-                values.stream().map(Identifiers::quoteLiteral).collect(Collectors.joining(", ")));
   }
 
   @Override

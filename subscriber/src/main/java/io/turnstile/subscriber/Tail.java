@@ -1,7 +1,10 @@
 package io.turnstile.subscriber;
 
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.subscription.ReplicaTransaction;
+import io.turnstile.sql.subscription.SourceCommit;
 import io.turnstile.sql.subscription.SourcePosition;
 import io.turnstile.sql.subscription.SubscribedTable;
 import io.turnstile.sql.subscription.SubscriptionStore;
@@ -9,7 +12,11 @@ import io.turnstile.subscriber.source.ChangeReceiver;
 import io.turnstile.subscriber.source.ChangeReceiver.Batch;
 import io.turnstile.subscriber.source.SourceSlot;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -24,11 +31,27 @@ final class Tail {
   /** After this long without progress, the source is asked whether the stream still exists. */
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(30);
 
+  /** A large transaction has lost a conflict, and only a new stream can repeat it. */
+  private static final class DiscardedPiecesException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final transient Set<Long> writtenOids;
+
+    DiscardedPiecesException(Set<Long> writtenOids) {
+      this.writtenOids = writtenOids;
+    }
+  }
+
   private final WorkerContext worker;
   private final SubscriptionStore store;
   private final SourceSlot slot;
   private final Map<Long, SubscribedTable> tablesByOid;
+
+  /** The tables that the next transaction locks, so that local writers cannot starve it. */
+  private final Set<Long> contendedOids = new HashSet<>();
+
   private SourcePosition position;
+  private boolean hasStoredCommit;
   private long progressNanos = System.nanoTime();
 
   Tail(WorkerContext worker, SourceSlot slot) {
@@ -43,20 +66,41 @@ final class Tail {
 
   /** Applies the transactions that commit below {@code stopLsn}, and returns the position then. */
   long applyUntil(long stopLsn, Runnable progressListener) {
-    SourceSlot.Stream stream =
-        slot.startStream(worker.getSubscription().publicationNames(), position);
-    try (var readAhead = new ReadAheadPool();
-        var receiver = new ChangeReceiver(stream, stopLsn, worker.getSubscription().skipLsn())) {
-      storePosition(stream.start());
+    while (true) {
+      try {
+        followStream(stopLsn, progressListener);
+        return position.lsn();
+      } catch (DiscardedPiecesException e) {
+        if (!contendedOids.addAll(e.writtenOids)) {
+          throw new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "a large transaction has conflicted with a local one, and will be read again");
+        }
+      }
+    }
+  }
+
+  private void followStream(long stopLsn, Runnable progressListener) {
+    Optional<SourceCommit> lastCommit =
+        worker.runTransaction(replica -> store.findLastCommit(replica.getTransaction()));
+    hasStoredCommit = lastCommit.isPresent();
+    try (SourceSlot.Stream stream =
+            slot.startStream(worker.getSubscription().publicationNames(), position, lastCommit);
+        var readAhead = new ReadAheadPool()) {
+      SourceCommit startCommit = lastCommit.orElse(new SourceCommit(stream.start().lsn(), 0));
+      var receiver =
+          new ChangeReceiver(stream, startCommit, stopLsn, worker.getSubscription().skipLsn());
+      storePosition(stream, stream.start(), startCommit);
       while (position.lsn() < stopLsn) {
         Batch first = takeBatch(receiver);
         Batch last = first;
         boolean isEmpty = first.isComplete() && first.changes().isEmpty();
         if (isEmpty) {
-          storePosition(position.withLsn(first.endLsn()));
+          storePosition(stream, position.withLsn(first.endLsn()), first.lastCommit());
         } else {
-          last = applyTransactions(first, receiver, readAhead);
+          last = applyTransactions(first, stream, receiver, readAhead);
           position = position.withLsn(last.endLsn());
+          contendedOids.clear();
         }
         receiver.confirmLsn(position.lsn());
         // Before the end of the backlog, a silent source may only be rereading its log.
@@ -66,35 +110,62 @@ final class Tail {
         }
       }
     }
-    return position.lsn();
   }
 
-  private void storePosition(SourcePosition newPosition) {
-    if (!newPosition.equals(position)) {
-      worker.commitChange(replica -> store.putPosition(replica.getTransaction(), newPosition));
+  private void storePosition(
+      SourceSlot.Stream stream, SourcePosition newPosition, SourceCommit lastCommit) {
+    if (!newPosition.equals(position) || (!hasStoredCommit && canStoreCommit())) {
+      worker.commitChange(replica -> putPosition(replica, stream, newPosition, lastCommit));
       position = newPosition;
     }
   }
 
+  private void putPosition(
+      ReplicaTransaction replica,
+      SourceSlot.Stream stream,
+      SourcePosition newPosition,
+      SourceCommit lastCommit) {
+    stream.requireSameTimeline();
+    store.putPosition(replica.getTransaction(), newPosition);
+    if (canStoreCommit()) {
+      store.putLastCommit(replica.getTransaction(), lastCommit);
+      hasStoredCommit = true;
+    }
+  }
+
+  /** Another node can have learned of cluster version 2 before this one. */
+  private boolean canStoreCommit() {
+    return hasStoredCommit || worker.getVersionGate().isActive(ClusterVersion.SECOND);
+  }
+
   /** Returns the last batch. The pieces of a large transaction are staged, and not retained. */
-  private Batch applyTransactions(Batch first, ChangeReceiver receiver, ReadAheadPool readAhead) {
+  private Batch applyTransactions(
+      Batch first, SourceSlot.Stream stream, ChangeReceiver receiver, ReadAheadPool readAhead) {
     var hasDiscardedPieces = new AtomicBoolean();
+    Set<Long> writtenOids = new HashSet<>();
     return worker.runTransaction(
         replica -> {
           if (hasDiscardedPieces.get()) {
-            throw new SqlException(
-                SqlState.SERIALIZATION_FAILURE,
-                "a large transaction has conflicted with a local one, and will be read again");
+            throw new DiscardedPiecesException(writtenOids);
+          }
+          if (!contendedOids.isEmpty()) {
+            replica.lockTables(
+                contendedOids.stream().map(tablesByOid::get).filter(Objects::nonNull).toList());
           }
           var applier = new ChangeApplier(readAhead, replica, store, tablesByOid);
           Batch batch = first;
-          applier.applyChanges(batch.changes());
-          while (!batch.isComplete()) {
+          while (true) {
+            if (!first.isComplete()) {
+              batch.changes().forEach(change -> writtenOids.add(change.relation().oid()));
+            }
+            applier.applyChanges(batch.changes());
+            if (batch.isComplete()) {
+              break;
+            }
             hasDiscardedPieces.set(true);
             batch = takeBatch(receiver);
-            applier.applyChanges(batch.changes());
           }
-          store.putPosition(replica.getTransaction(), position.withLsn(batch.endLsn()));
+          putPosition(replica, stream, position.withLsn(batch.endLsn()), batch.lastCommit());
           return batch;
         });
   }

@@ -1,5 +1,6 @@
 package io.turnstile.subscriber;
 
+import io.turnstile.runtime.VersionGate;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
@@ -42,6 +43,10 @@ final class WorkerContext {
 
   Subscription getSubscription() {
     return subscription;
+  }
+
+  VersionGate getVersionGate() {
+    return transactions.getVersionGate();
   }
 
   SubscriptionStore getStore() {

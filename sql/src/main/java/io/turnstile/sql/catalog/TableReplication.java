@@ -15,13 +15,9 @@ import java.util.stream.Stream;
  * @param identityIndexName empty unless {@code identity} is {@link Identity#INDEX}. The index can
  *     have been dropped.
  * @param publications copies of those that have the table, in name order
- * @param isReadOnly whether only a subscription changes the rows
  */
 public record TableReplication(
-    Identity identity,
-    String identityIndexName,
-    List<Publication> publications,
-    boolean isReadOnly) {
+    Identity identity, String identityIndexName, List<Publication> publications, Access access) {
   /** {@code REPLICA IDENTITY}. The ordinal is part of the catalog's format and of the log's. */
   public enum Identity {
     DEFAULT('d'),
@@ -41,8 +37,27 @@ public record TableReplication(
     }
   }
 
+  /**
+   * Why only a subscription may change the rows. The ordinal is part of the catalog's format, and
+   * the last two constants need cluster version 2.
+   */
+  public enum Access {
+    READ_WRITE,
+    READ_ONLY,
+    /** A subscription's copy is unfinished, and no client has written since it began. */
+    COPYING,
+    READ_ONLY_AND_COPYING;
+
+    private static Access of(boolean isReadOnly, boolean isCopying) {
+      if (isCopying) {
+        return isReadOnly ? READ_ONLY_AND_COPYING : COPYING;
+      }
+      return isReadOnly ? READ_ONLY : READ_WRITE;
+    }
+  }
+
   public static final TableReplication DEFAULT =
-      new TableReplication(Identity.DEFAULT, "", List.of(), false);
+      new TableReplication(Identity.DEFAULT, "", List.of(), Access.READ_WRITE);
 
   /** Returns the unique index that identifies a row of {@code table} to a consumer. */
   public static Optional<IndexDefinition> findIdentityIndex(TableDefinition table) {
@@ -72,11 +87,25 @@ public record TableReplication(
   }
 
   public TableReplication withIdentity(Identity newIdentity, String indexName) {
-    return new TableReplication(newIdentity, indexName, publications, isReadOnly);
+    return new TableReplication(newIdentity, indexName, publications, access);
   }
 
   public TableReplication withReadOnly(boolean newIsReadOnly) {
-    return new TableReplication(identity, identityIndexName, publications, newIsReadOnly);
+    return new TableReplication(
+        identity, identityIndexName, publications, Access.of(newIsReadOnly, isCopying()));
+  }
+
+  public TableReplication withCopying(boolean newIsCopying) {
+    return new TableReplication(
+        identity, identityIndexName, publications, Access.of(isReadOnly(), newIsCopying));
+  }
+
+  public boolean isReadOnly() {
+    return access == Access.READ_ONLY || access == Access.READ_ONLY_AND_COPYING;
+  }
+
+  public boolean isCopying() {
+    return access == Access.COPYING || access == Access.READ_ONLY_AND_COPYING;
   }
 
   /**
@@ -84,10 +113,17 @@ public record TableReplication(
    * reads, because the rows of a read-only table can be a stale or partial copy.
    */
   public static void requireWritable(TableDefinition table) {
-    if (table.replication().isReadOnly) {
+    if (table.replication().isReadOnly()) {
       throw new SqlException(
               SqlState.READ_ONLY_SQL_TRANSACTION, "table \"" + table.name() + "\" is read-only")
           .withHint("A migration or ALTER TABLE ... READ ONLY has stopped its writes.");
+    }
+    if (table.replication().isCopying()) {
+      throw new SqlException(
+              SqlState.READ_ONLY_SQL_TRANSACTION,
+              "table \"" + table.name() + "\" is read-only while a subscription copies it")
+          .withHint(
+              "Wait until pg_subscription_rel has srsubstate = 'r', or drop the subscription.");
     }
   }
 
@@ -100,7 +136,7 @@ public record TableReplication(
                 withoutPublication(publication.id()).publications.stream(), Stream.of(publication))
             .sorted(Comparator.comparing(Publication::name))
             .toList(),
-        isReadOnly);
+        access);
   }
 
   public TableReplication withoutPublication(long publicationId) {
@@ -108,6 +144,6 @@ public record TableReplication(
         identity,
         identityIndexName,
         publications.stream().filter(publication -> publication.id() != publicationId).toList(),
-        isReadOnly);
+        access);
   }
 }

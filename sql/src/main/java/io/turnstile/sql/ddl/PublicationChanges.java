@@ -71,7 +71,7 @@ final class PublicationChanges {
             .filter(Publication::hasAllTables)
             .filter(_ -> MigrationObjects.isApplicationTable(name))
             .toList(),
-        false);
+        TableReplication.Access.READ_WRITE);
   }
 
   void setReplicaIdentity(TableDefinition table, SchemaStatement.SetReplicaIdentity set) {

@@ -7,6 +7,7 @@ import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.IndexDefinition;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.encoding.IndexCodec;
+import io.turnstile.sql.executor.KeylessRowSearch.StoredRow;
 import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.expression.Expression;
@@ -16,14 +17,12 @@ import io.turnstile.sql.type.OutputStyle;
 import io.turnstile.sql.type.SqlTimeZone;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
-import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.snapshot.Prefetcher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +50,12 @@ public final class ReplicaWriter implements AutoCloseable {
     }
   }
 
-  private record StoredRow(byte[] key, @Nullable Object[] values) {}
+  /** How the table's row with the key of a source's row relates to that. */
+  public enum Comparison {
+    ABSENT,
+    IDENTICAL,
+    DIFFERENT
+  }
 
   private final TableWriter writer;
   private final Frame frame;
@@ -64,23 +68,34 @@ public final class ReplicaWriter implements AutoCloseable {
   private final SqlType[] types;
   private final int[] typeModifiers;
   private final int[] keyFieldIndexes;
+  private final boolean hasFullIdentity;
+
+  /** The fields whose columns store the source's value, which a generated column does not. */
+  private final int[] storedFieldIndexes;
+
+  /** The stored fields of an index identity that {@code keyIndex} does not compare. */
+  private final int[] remainingKeyFieldIndexes;
+
   private final int[] defaultedColumnIndexes;
   private final List<Expression> defaults;
 
-  /** A unique index on some of the key columns. Without one, each search scans the table. */
+  /** A unique index on some of the key columns. */
   private final @Nullable BoundIndex keyIndex;
+
+  private final KeylessRowSearch keylessSearch;
 
   /** The indexes in which a unique value is one key. */
   private final List<IndexCodec> uniqueIndexes;
 
-  /** Creates a writer; {@code keyColumnNames} are those that identify an old row. */
   public ReplicaWriter(
       TableDefinition table,
       List<String> columnNames,
-      List<String> keyColumnNames,
+      ReplicaIdentity identity,
       Transaction transaction,
       ExecutionContext context,
       EngineServices services) {
+    List<String> keyColumnNames = identity.columnNames();
+    hasFullIdentity = identity.isFull();
     var planner = new TablePlanner(new Catalog(transaction));
     List<Integer> suppliedIndexes = table.getColumnIndexes(columnNames);
     columnCount = table.columns().size();
@@ -115,6 +130,24 @@ public final class ReplicaWriter implements AutoCloseable {
             .filter(IndexCodec::hasUniqueKeys)
             .toList();
     frame = planner.createFrame(transaction, context, services, DeferredActions.create(false));
+    storedFieldIndexes =
+        IntStream.range(0, columnIndexes.length)
+            .filter(i -> !table.columns().get(columnIndexes[i]).isGenerated())
+            .toArray();
+    List<Integer> indexedColumnIndexes =
+        keyIndex == null ? List.of() : keyIndex.getDefinition().columnIndexes();
+    remainingKeyFieldIndexes =
+        Arrays.stream(storedFieldIndexes)
+            .filter(i -> !hasFullIdentity && keyColumnNames.contains(columnNames.get(i)))
+            .filter(i -> !indexedColumnIndexes.contains(columnIndexes[i]))
+            .toArray();
+    // PostgreSQL omits the generated columns of a key, and a key that only the partitions have.
+    keylessSearch =
+        new KeylessRowSearch(
+            frame,
+            writer.getCodec(),
+            row -> readFields(row, keyFieldIndexes),
+            keyFieldIndexes.length == columnIndexes.length);
   }
 
   /** Returns whether an index finds the row of {@code table} with given {@code columnNames}. */
@@ -146,6 +179,13 @@ public final class ReplicaWriter implements AutoCloseable {
       parseField(fields, fieldIndex, values);
       if (UNCHANGED.equals(fields[fieldIndex])) {
         values[columnIndexes[fieldIndex]] = null;
+      }
+      if (!hasFullIdentity && values[columnIndexes[fieldIndex]] == null) {
+        throw new SqlException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "the source has sent no value of the replica identity's column \"%s\""
+                    .formatted(writer.getTable().columns().get(columnIndexes[fieldIndex]).name()))
+            .withHint("Give each partition the replica identity of its root, and subscribe again.");
       }
     }
     return new ParsedRow(values, null);
@@ -198,19 +238,31 @@ public final class ReplicaWriter implements AutoCloseable {
     }
     writer.completeRow(frame, row);
     writer.insertRow(frame, row, newRow.finalValue);
+    keylessSearch.addRow(row);
   }
 
-  public boolean containsRow(ParsedRow key) {
-    return findRow(key) != null;
+  /** Compares {@code row}, which has all fields. The identity must contain a unique index. */
+  public Comparison compareRow(ParsedRow row) {
+    if (keyIndex == null) {
+      throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the table's key was dropped");
+    }
+    StoredRow stored = lookUpRow(keyIndex, row.values);
+    if (stored == null) {
+      return Comparison.ABSENT;
+    }
+    return areIdentical(storedFieldIndexes, stored.values(), row.values)
+        ? Comparison.IDENTICAL
+        : Comparison.DIFFERENT;
   }
 
   /** Returns false if no row has {@code key}. */
   public boolean updateRow(ParsedRow key, ParsedRow newRow) {
     StoredRow old = findRow(key);
     if (old != null) {
-      @Nullable Object[] row = old.values.clone();
+      @Nullable Object[] row = old.values().clone();
       BitSet assignedColumns = copyChangedValues(newRow, row);
-      writer.updateRow(frame, old.key, old.values, row, assignedColumns, newRow.finalValue);
+      writer.updateRow(frame, old.key(), old.values(), row, assignedColumns, newRow.finalValue);
+      keylessSearch.addRow(row);
     }
     return old != null;
   }
@@ -219,7 +271,7 @@ public final class ReplicaWriter implements AutoCloseable {
   public boolean deleteRow(ParsedRow key) {
     StoredRow old = findRow(key);
     if (old != null) {
-      writer.deleteRow(frame, old.key, old.values);
+      writer.deleteRow(frame, old.key(), old.values());
     }
     return old != null;
   }
@@ -251,7 +303,7 @@ public final class ReplicaWriter implements AutoCloseable {
   private @Nullable StoredRow findRow(ParsedRow key) {
     return keyIndex != null && hasValues(key.values, keyIndex.getDefinition())
         ? lookUpRow(keyIndex, key.values)
-        : scanForRow(key.values);
+        : keylessSearch.findRow(key.values);
   }
 
   private @Nullable StoredRow lookUpRow(BoundIndex index, @Nullable Object[] keyRow) {
@@ -260,9 +312,12 @@ public final class ReplicaWriter implements AutoCloseable {
             ? writer.getCodec().getPrimaryIndex().encodeKey(keyRow)
             : index.findConflictingRow(frame, keyRow);
     byte[] value = key == null ? null : frame.getWrites().get(key);
-    return key == null || value == null
-        ? null
-        : new StoredRow(key, writer.getCodec().decodeRow(key, value));
+    if (key == null || value == null) {
+      return null;
+    }
+    // If the source's key has more columns than the index, this can be another of its rows.
+    @Nullable Object[] row = writer.getCodec().decodeRow(key, value);
+    return areIdentical(remainingKeyFieldIndexes, row, keyRow) ? new StoredRow(key, row) : null;
   }
 
   private static boolean hasValues(@Nullable Object[] row, IndexDefinition index) {
@@ -274,47 +329,28 @@ public final class ReplicaWriter implements AutoCloseable {
     return true;
   }
 
-  /**
-   * Rows that match in every field are interchangeable. With fewer fields, only one may match:
-   * PostgreSQL omits the generated columns of a key, and a key that only the partitions have.
-   */
-  private @Nullable StoredRow scanForRow(@Nullable Object[] keyRow) {
-    StoredRow match = null;
-    try (KeyValueIterator rows =
-        frame.getTransaction().scan(writer.getCodec().getPrimaryIndex().getRange(), false)) {
-      while (rows.advance()) {
-        @Nullable Object[] row = writer.getCodec().decodeRow(rows.getKey(), rows.getValue());
-        if (Arrays.stream(keyFieldIndexes).allMatch(i -> isIdentical(i, row, keyRow))) {
-          if (match != null) {
-            throw new SqlException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "several rows match the published columns of the replica identity")
-                .withHint(
-                    "Give the published table a key without generated columns, or REPLICA IDENTITY FULL, and subscribe again.");
-          }
-          match = new StoredRow(rows.getKey(), row);
-          if (keyFieldIndexes.length == columnIndexes.length) {
-            break;
-          }
-        }
-      }
-    }
-    return match;
+  private boolean areIdentical(
+      int[] fieldIndexes, @Nullable Object[] row, @Nullable Object[] other) {
+    return fieldIndexes.length == 0
+        || readFields(row, fieldIndexes).equals(readFields(other, fieldIndexes));
   }
 
-  /** Unlike {@code =}, this tells 1.0 from 1.00, and applies to nulls and to every type. */
-  private boolean isIdentical(int fieldIndex, @Nullable Object[] row, @Nullable Object[] other) {
-    Object value = row[columnIndexes[fieldIndex]];
-    Object otherValue = other[columnIndexes[fieldIndex]];
-    return (value == null || otherValue == null || value instanceof Long || value instanceof String)
-        ? Objects.equals(value, otherValue)
-        : types[fieldIndex]
-            .formatText(value, OutputStyle.CANONICAL)
-            .equals(types[fieldIndex].formatText(otherValue, OutputStyle.CANONICAL));
+  /** Unlike {@code =}, equality of the results tells 1.0 from 1.00, and applies to every type. */
+  private List<@Nullable Object> readFields(@Nullable Object[] row, int[] fieldIndexes) {
+    List<@Nullable Object> values = new ArrayList<>(fieldIndexes.length);
+    for (int fieldIndex : fieldIndexes) {
+      Object value = row[columnIndexes[fieldIndex]];
+      values.add(
+          value == null || value instanceof Long || value instanceof String
+              ? value
+              : types[fieldIndex].formatText(value, OutputStyle.CANONICAL));
+    }
+    return values;
   }
 
   @Override
   public void close() {
+    keylessSearch.close();
     frame.close();
   }
 }

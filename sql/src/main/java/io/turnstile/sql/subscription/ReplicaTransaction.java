@@ -6,18 +6,21 @@ import io.turnstile.sql.SqlState;
 import io.turnstile.sql.access.Acl;
 import io.turnstile.sql.access.Identity;
 import io.turnstile.sql.catalog.Catalog;
+import io.turnstile.sql.catalog.IndexDefinition;
+import io.turnstile.sql.catalog.InternalTransactions;
 import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.ddl.SchemaChanges;
 import io.turnstile.sql.ddl.SchemaEditor;
+import io.turnstile.sql.executor.ReplicaIdentity;
 import io.turnstile.sql.executor.ReplicaWriter;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.type.DateTimes;
-import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** The writes of a subscription's worker in one transaction. Used by one thread. */
 public final class ReplicaTransaction implements AutoCloseable {
@@ -44,18 +47,6 @@ public final class ReplicaTransaction implements AutoCloseable {
     return catalog.findById(TableDefinition.class, table.targetId(), table.source().getFullName());
   }
 
-  /** A copy skips the rows that exist, so each of them must have come from the source. */
-  public static void requireEmpty(Transaction transaction, TableDefinition table) {
-    try (KeyValueIterator rows = transaction.scan(table.getPrimaryIndex().getKeyRange(), false)) {
-      if (rows.advance()) {
-        throw new SqlException(
-                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "cannot copy into table \"" + table.name() + "\", because it is not empty")
-            .withHint("Truncate it, or use copy_data = false.");
-      }
-    }
-  }
-
   public Transaction getTransaction() {
     return transaction;
   }
@@ -70,10 +61,14 @@ public final class ReplicaTransaction implements AutoCloseable {
                     .withHint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION."));
   }
 
+  public CopyTarget getCopyTarget(SubscribedTable table) {
+    return new CopyTarget(transaction, getTarget(table));
+  }
+
   /** Returns a writer, which is valid until {@link #truncateTable}. */
   public ReplicaWriter createWriter(
-      SubscribedTable table, List<String> columnNames, List<String> keyColumnNames) {
-    return createWriter(getTarget(table), columnNames, keyColumnNames);
+      SubscribedTable table, List<String> columnNames, ReplicaIdentity rowIdentity) {
+    return createWriter(getTarget(table), columnNames, rowIdentity);
   }
 
   /**
@@ -90,11 +85,11 @@ public final class ReplicaTransaction implements AutoCloseable {
                     .map(check -> check.isValidating() || !target.replication().isReadOnly())
                     .orElse(true)),
         columnNames,
-        table.keyColumnNames());
+        new ReplicaIdentity(table.keyColumnNames(), false));
   }
 
   private ReplicaWriter createWriter(
-      TableDefinition target, List<String> columnNames, List<String> keyColumnNames) {
+      TableDefinition target, List<String> columnNames, ReplicaIdentity rowIdentity) {
     // The table's owner has written its checks and defaults.
     var context =
         new BackgroundContext(
@@ -102,9 +97,20 @@ public final class ReplicaTransaction implements AutoCloseable {
             identity.switchToOwner(Acl.readOwner(transaction, target)),
             timestamp);
     var writer =
-        new ReplicaWriter(target, columnNames, keyColumnNames, transaction, context, services);
+        new ReplicaWriter(target, columnNames, rowIdentity, transaction, context, services);
     writers.add(writer);
     return writer;
+  }
+
+  /** Makes the other writers of those {@code tables} that exist wait until the transaction ends. */
+  public void lockTables(List<SubscribedTable> tables) {
+    InternalTransactions.await(
+        transaction.lockRelations(
+            tables.stream()
+                .flatMap(table -> findTarget(catalog, table).stream())
+                .flatMap(target -> target.indexes().stream())
+                .map(IndexDefinition::relationId)
+                .collect(Collectors.toSet())));
   }
 
   public void truncateTable(SubscribedTable table) {

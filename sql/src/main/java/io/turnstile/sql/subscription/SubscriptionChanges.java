@@ -115,7 +115,7 @@ final class SubscriptionChanges {
       Transaction transaction, SubscribedTable.Source source, boolean shouldCopyData) {
     TableDefinition target = ReplicaTransaction.getTarget(new Catalog(transaction), source);
     if (shouldCopyData) {
-      ReplicaTransaction.requireEmpty(transaction, target);
+      new CopyTarget(transaction, target).requireEmpty();
     }
     return new SubscribedTable(
         source,
@@ -143,7 +143,7 @@ final class SubscriptionChanges {
           for (SubscribedTable table : store.listTables(transaction)) {
             if (ReplicaTransaction.findTarget(catalog, table).isEmpty()
                 || addedSources.remove(table.source().oid()) == null) {
-              store.deleteTable(transaction, table);
+              store.removeTable(transaction, table);
             }
           }
           for (SubscribedTable.Source source : addedSources.values()) {

@@ -2,6 +2,7 @@ package io.turnstile.sql.subscription;
 
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
+import io.turnstile.log.Mutation;
 import io.turnstile.runtime.BinaryReader;
 import io.turnstile.runtime.BinaryWriter;
 import io.turnstile.runtime.Codec;
@@ -9,6 +10,7 @@ import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.storage.KeyValueIterator;
+import io.turnstile.storage.ReadView;
 import io.turnstile.transaction.KeyReader;
 import io.turnstile.transaction.Transaction;
 import java.nio.charset.StandardCharsets;
@@ -42,6 +44,7 @@ public final class SubscriptionStore {
   private static final Kind<WorkerStatus> STATUS = new Kind<>(3, WorkerStatus.class);
   private static final Kind<SubscribedTable> TABLE = new Kind<>(4, SubscribedTable.class);
   private static final Kind<CopyPart> PART = new Kind<>(5, CopyPart.class);
+  private static final Kind<SourceCommit> LAST_COMMIT = new Kind<>(6, SourceCommit.class);
 
   private final long id;
 
@@ -72,10 +75,28 @@ public final class SubscriptionStore {
     new SubscriptionStore(subscription.id()).deleteFence(transaction);
   }
 
+  /** Returns the writes that disable every subscription, for a store outside a cluster. */
+  public static List<Mutation> listDisablingMutations(ReadView view) {
+    List<Mutation> mutations = new ArrayList<>();
+    for (Subscription subscription :
+        decodeRecords(DEFINITION, view.scan(KeyRange.ofPrefix(encodeKey(DEFINITION)), false))) {
+      if (subscription.isEnabled()) {
+        mutations.add(
+            new Mutation(
+                Mutation.Kind.PUT,
+                encodeNameKey(subscription.name()),
+                encodeRecord(DEFINITION, subscription.withState(subscription.slotName(), false))));
+        mutations.add(
+            new Mutation(Mutation.Kind.DELETE, encodeKey(FENCE, subscription.id()), new byte[0]));
+      }
+    }
+    return mutations;
+  }
+
   static void deleteSubscription(Transaction transaction, Subscription subscription) {
     var store = new SubscriptionStore(subscription.id());
-    store.listTables(transaction).forEach(table -> store.deleteTable(transaction, table));
-    List.of(POSITION, FENCE, STATUS)
+    store.listTables(transaction).forEach(table -> store.removeTable(transaction, table));
+    List.of(POSITION, FENCE, STATUS, LAST_COMMIT)
         .forEach(kind -> transaction.delete(encodeKey(kind, subscription.id())));
     transaction.delete(encodeNameKey(subscription.name()));
   }
@@ -86,6 +107,15 @@ public final class SubscriptionStore {
 
   public void putPosition(Transaction transaction, SourcePosition position) {
     writeRecord(transaction, POSITION, encodeKey(POSITION, id), position);
+  }
+
+  public Optional<SourceCommit> findLastCommit(KeyReader reader) {
+    return readRecord(reader, LAST_COMMIT, encodeKey(LAST_COMMIT, id));
+  }
+
+  /** Needs cluster version 2. Once the record exists, it must change with the position. */
+  public void putLastCommit(Transaction transaction, SourceCommit commit) {
+    writeRecord(transaction, LAST_COMMIT, encodeKey(LAST_COMMIT, id), commit);
   }
 
   public Optional<Fence> findFence(KeyReader reader) {
@@ -119,7 +149,15 @@ public final class SubscriptionStore {
     parts.forEach(part -> putPart(transaction, part));
   }
 
-  void deleteTable(Transaction transaction, SubscribedTable table) {
+  /** Removes {@code table} from the subscription, and ends its copy. */
+  void removeTable(Transaction transaction, SubscribedTable table) {
+    deleteTable(transaction, table);
+    if (table.state() != SubscribedTable.State.READY) {
+      CopyTarget.endCopy(transaction, table);
+    }
+  }
+
+  private void deleteTable(Transaction transaction, SubscribedTable table) {
     long oid = table.source().oid();
     listParts(transaction, table)
         .forEach(part -> transaction.delete(encodeKey(PART, id, oid, part.index())));
@@ -161,9 +199,13 @@ public final class SubscriptionStore {
   }
 
   private static <T> List<T> readRecords(KeyReader reader, Kind<T> kind, long... prefix) {
+    return decodeRecords(kind, reader.scan(KeyRange.ofPrefix(encodeKey(kind, prefix)), false));
+  }
+
+  /** Closes {@code entries}. */
+  private static <T> List<T> decodeRecords(Kind<T> kind, KeyValueIterator entries) {
     List<T> records = new ArrayList<>();
-    try (KeyValueIterator entries =
-        reader.scan(KeyRange.ofPrefix(encodeKey(kind, prefix)), false)) {
+    try (entries) {
       while (entries.advance()) {
         records.add(decodeRecord(kind, entries.getValue()));
       }
@@ -172,10 +214,14 @@ public final class SubscriptionStore {
   }
 
   private static <T> void writeRecord(Transaction transaction, Kind<T> kind, byte[] key, T record) {
+    transaction.put(key, encodeRecord(kind, record));
+  }
+
+  private static <T> byte[] encodeRecord(Kind<T> kind, T record) {
     var value = new BinaryWriter(64);
     value.writeByte(FORMAT_VERSION);
     kind.codec.write(record, value);
-    transaction.put(key, value.toByteArray());
+    return value.toByteArray();
   }
 
   private static <T> T decodeRecord(Kind<T> kind, byte[] value) {

@@ -1,6 +1,7 @@
 package io.turnstile.subscriber.source;
 
 import io.turnstile.sql.catalog.Publication;
+import io.turnstile.sql.executor.ReplicaIdentity;
 import io.turnstile.sql.executor.ReplicaWriter;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +28,7 @@ public record Change(
       String schemaName,
       String name,
       List<String> columnNames,
-      List<String> identityColumnNames) {}
+      ReplicaIdentity identity) {}
 
   /**
    * Returns whether {@code newFields} lacks a large value. That includes an insertion, if it stands

@@ -2,6 +2,7 @@ package io.turnstile.subscriber.source;
 
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.subscription.SourceCommit;
 import io.turnstile.sql.type.DateTimes;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -19,14 +20,16 @@ import org.postgresql.replication.PGReplicationStream;
  * Reads and decodes a stream on a thread of its own, ahead of the one thread that applies it. When
  * its queue is full it stops reading, but keeps sending status updates.
  */
-public final class ChangeReceiver implements AutoCloseable {
+public final class ChangeReceiver {
   /**
    * Whole transactions, or a piece of a large one.
    *
    * @param endLsn the position after these changes, or 0 if their transaction continues
    * @param timestamp the time until which the source's commits are then applied
+   * @param lastCommit the last one below {@code endLsn}
    */
-  public record Batch(List<Change> changes, long sizeBytes, long endLsn, long timestamp) {
+  public record Batch(
+      List<Change> changes, long sizeBytes, long endLsn, long timestamp, SourceCommit lastCommit) {
     public boolean isComplete() {
       return endLsn != 0;
     }
@@ -54,19 +57,24 @@ public final class ChangeReceiver implements AutoCloseable {
   private @Nullable RuntimeException failure;
 
   /**
-   * Starts to read.
+   * Starts to read, until {@code stream} is closed.
    *
+   * @param lastCommit the last one before the stream's start
    * @param stopLsn the last batch ends there, before the first transaction that commits at or after
    * @param skipLsn the commit LSN of a transaction to discard, or 0
    */
-  public ChangeReceiver(SourceSlot.Stream stream, long stopLsn, long skipLsn) {
+  public ChangeReceiver(
+      SourceSlot.Stream stream, SourceCommit lastCommit, long stopLsn, long skipLsn) {
     connection = stream.connection();
     messages = stream.messages();
     this.stopLsn = stopLsn;
     this.skipLsn = skipLsn;
-    storedLsn = stream.start().lsn();
-    polledLsn = storedLsn;
-    Thread.ofPlatform().name("subscription-receiver").daemon().start(new Reader(storedLsn));
+    storedLsn = stream.confirmedLsn();
+    polledLsn = stream.start().lsn();
+    Thread.ofPlatform()
+        .name("subscription-receiver")
+        .daemon()
+        .start(new Reader(stream, lastCommit));
   }
 
   /** Lets the source discard its log before {@code lsn}, which must be durable here. */
@@ -103,7 +111,7 @@ public final class ChangeReceiver implements AutoCloseable {
     polledLsn = Math.max(polledLsn, last.endLsn);
     queuedBytes -= sizeBytes;
     notifyAll();
-    return new Batch(changes, sizeBytes, last.endLsn, last.timestamp);
+    return new Batch(changes, sizeBytes, last.endLsn, last.timestamp, last.lastCommit);
   }
 
   /** A skip is committed before later transactions, whose failure needs another {@code skipLsn}. */
@@ -140,14 +148,11 @@ public final class ChangeReceiver implements AutoCloseable {
     }
   }
 
-  @Override
-  public void close() {
-    connection.close();
-  }
-
   /** The state of the reading thread. */
   private final class Reader implements Runnable, PgOutputDecoder.Listener {
     private final PgOutputDecoder decoder = new PgOutputDecoder(this);
+    private final HistoryCheck history;
+    private SourceCommit lastCommit;
     private List<Change> changes = new ArrayList<>();
     private long sizeBytes;
     private boolean isInTransaction;
@@ -156,8 +161,10 @@ public final class ChangeReceiver implements AutoCloseable {
     private long statusNanos = System.nanoTime() - STATUS_INTERVAL.toNanos();
     private long batchNanos = statusNanos;
 
-    Reader(long startLsn) {
-      queuedLsn = startLsn;
+    Reader(SourceSlot.Stream stream, SourceCommit lastCommit) {
+      queuedLsn = stream.start().lsn();
+      history = new HistoryCheck(stream.confirmedLsn(), queuedLsn, stream.repeatedCommit());
+      this.lastCommit = lastCommit;
     }
 
     @Override
@@ -182,9 +189,11 @@ public final class ChangeReceiver implements AutoCloseable {
      * is stored like a commit's, so that the slot is never ahead of the stored position.
      */
     private void handleIdleStream() {
-      long lsn = Math.min(stopLsn, messages.getLastReceiveLSN().asLong());
+      long receivedLsn = messages.getLastReceiveLSN().asLong();
+      history.checkLsn(receivedLsn);
+      long lsn = Math.min(stopLsn, receivedLsn);
       long idleNanos = System.nanoTime() - batchNanos;
-      if (lsn == stopLsn || idleNanos >= IDLE_COMMIT_INTERVAL.toNanos()) {
+      if (history.isComplete() && (lsn == stopLsn || idleNanos >= IDLE_COMMIT_INTERVAL.toNanos())) {
         completeBatch(lsn, DateTimes.fromInstant(Instant.now()));
       } else if (idleNanos >= STATUS_INTERVAL.toNanos()) {
         LockSupport.parkNanos(IDLE_POLL_INTERVAL.toNanos());
@@ -209,11 +218,14 @@ public final class ChangeReceiver implements AutoCloseable {
 
     /** Only the commit LSN decides. A transaction's changes can precede any other's commit. */
     @Override
-    public void beginTransaction(long commitLsn) {
+    public void beginTransaction(SourceCommit commit) {
+      history.checkCommit(commit);
       isInTransaction = true;
-      isDiscarding = commitLsn < queuedLsn || commitLsn == skipLsn;
-      if (commitLsn >= stopLsn) {
+      isDiscarding = commit.lsn() < queuedLsn || commit.lsn() == skipLsn;
+      if (commit.lsn() >= stopLsn) {
         completeBatch(stopLsn, 0);
+      } else if (commit.lsn() >= queuedLsn) {
+        lastCommit = commit;
       }
     }
 
@@ -232,16 +244,22 @@ public final class ChangeReceiver implements AutoCloseable {
     @Override
     public void commitTransaction(long endLsn, long commitTimestamp) {
       isInTransaction = false;
-      completeBatch(endLsn, commitTimestamp);
+      history.checkLsn(endLsn);
+      if (history.isComplete()) {
+        completeBatch(endLsn, commitTimestamp);
+      }
     }
 
     private void completeBatch(long endLsn, long timestamp) {
+      // From version 18 on, PostgreSQL omits the changes of a missing publication with a warning.
+      connection.requireNoWarning(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, SourceSlot.GAP_HINT);
       queuedLsn = Math.max(queuedLsn, endLsn);
       queueBatch(queuedLsn, timestamp);
     }
 
     private void queueBatch(long endLsn, long timestamp) {
-      var batch = new Batch(changes, sizeBytes + HEAP_BYTES_PER_BATCH, endLsn, timestamp);
+      var batch =
+          new Batch(changes, sizeBytes + HEAP_BYTES_PER_BATCH, endLsn, timestamp, lastCommit);
       while (!offerBatch(batch)) {
         sendStatusIfDue();
       }

@@ -3,7 +3,10 @@ package io.turnstile.subscriber.source;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Publication.Operation;
+import io.turnstile.sql.catalog.TableReplication;
+import io.turnstile.sql.executor.ReplicaIdentity;
 import io.turnstile.sql.executor.ReplicaWriter;
+import io.turnstile.sql.subscription.SourceCommit;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class PgOutputDecoder {
   /** Gets each transaction, in commit order. */
   interface Listener {
-    void beginTransaction(long commitLsn);
+    void beginTransaction(SourceCommit commit);
 
     void acceptChange(Change change);
 
@@ -44,7 +47,7 @@ final class PgOutputDecoder {
     switch (type) {
       case 'B' -> {
         commitLsn = message.getLong();
-        listener.beginTransaction(commitLsn);
+        listener.beginTransaction(new SourceCommit(commitLsn, message.getLong()));
       }
       case 'C' -> {
         skipBytes(message, 1 + Long.BYTES);
@@ -79,7 +82,7 @@ final class PgOutputDecoder {
     int oid = message.getInt();
     String schemaName = readString(message);
     String name = readString(message);
-    skipBytes(message, 1);
+    boolean isFull = message.get() == TableReplication.Identity.FULL.getCode();
     List<String> columnNames = new ArrayList<>();
     List<String> identityColumnNames = new ArrayList<>();
     for (int i = message.getShort(); i > 0; i--) {
@@ -93,7 +96,11 @@ final class PgOutputDecoder {
     relationsByOid.put(
         oid,
         new Change.Relation(
-            Integer.toUnsignedLong(oid), schemaName, name, columnNames, identityColumnNames));
+            Integer.toUnsignedLong(oid),
+            schemaName,
+            name,
+            columnNames,
+            new ReplicaIdentity(identityColumnNames, isFull)));
   }
 
   private void decodeRowChange(Operation operation, ByteBuffer message) {

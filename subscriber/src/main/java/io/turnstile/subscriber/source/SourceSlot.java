@@ -5,11 +5,13 @@ import static io.turnstile.sql.parser.Identifiers.quoteLiteral;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.parser.Identifiers;
+import io.turnstile.sql.subscription.SourceCommit;
 import io.turnstile.sql.subscription.SourcePosition;
 import io.turnstile.sql.type.UnsignedValues;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -19,18 +21,48 @@ import org.postgresql.replication.PGReplicationStream;
 
 /** A subscription's replication slot on its source. The methods block. */
 public record SourceSlot(Connector connector, String name) {
+  static final String GAP_HINT = "Drop the subscription, empty its tables, and create it again.";
+
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration BUSY_RETRY_INTERVAL = Duration.ofMillis(50);
   private static final int BUSY_ATTEMPT_COUNT = 60;
 
   /**
    * An open stream, which continues exactly at {@code start}; {@code serverLsn} ends its backlog.
+   *
+   * @param confirmedLsn that of the slot
+   * @param repeatedCommit the stream's actual start, for a {@link HistoryCheck}
+   * @param standby a second connection, if the source is a standby
    */
   public record Stream(
       SqlConnection connection,
       PGReplicationStream messages,
       SourcePosition start,
-      long serverLsn) {}
+      long serverLsn,
+      long confirmedLsn,
+      Optional<SourceCommit> repeatedCommit,
+      Optional<SqlConnection> standby)
+      implements AutoCloseable {
+    /**
+     * Fails unless all that was received is from the timeline of {@code start}. A stream outlives
+     * the promotion of its standby, and does not announce it. The next stream checks the new
+     * timeline's history.
+     */
+    public void requireSameTimeline() {
+      long timeline =
+          standby.map(server -> identifySystem(server).timeline()).orElse(start.timeline());
+      if (timeline != start.timeline()) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE, "the source has changed to timeline=" + timeline);
+      }
+    }
+
+    @Override
+    public void close() {
+      connection.close();
+      standby.ifPresent(SqlConnection::close);
+    }
+  }
 
   public SourcePosition create() {
     try (SqlConnection connection = connector.connectForReplication(Connector.LONG_TIMEOUT)) {
@@ -102,16 +134,27 @@ public record SourceSlot(Connector connector, String name) {
    * Starts the stream at {@code position}, or at the slot's if that is unknown. Fails if the source
    * cannot continue there, because it would otherwise skip the gap without an error.
    */
-  public Stream startStream(List<String> publicationNames, SourcePosition position) {
-    // With a read timeout, pgjdbc would return from the middle of a message, and lose its start.
-    SqlConnection connection = connector.connectForReplication(Duration.ZERO);
+  public Stream startStream(
+      List<String> publicationNames, SourcePosition position, Optional<SourceCommit> lastCommit) {
+    SqlConnection connection = connector.connectForReplication(QUERY_TIMEOUT);
     try {
+      boolean isPostgres = !connection.isTurnstile();
+      boolean isStandby =
+          isPostgres && connection.queryValue("SELECT pg_is_in_recovery()").equals("t");
+      // Turnstile refuses an LSN of another history by itself.
+      Optional<SourceCommit> repeatedCommit = lastCommit.filter(_ -> isPostgres);
       SourcePosition server = identifySystem(connection);
       boolean isKnown = !position.equals(SourcePosition.UNKNOWN);
       if (isKnown) {
         requireSameHistory(connection, server, position);
       }
-      PGReplicationStream messages = acquireSlot(connection, publicationNames, position.lsn());
+      PGReplicationStream messages =
+          acquireSlot(
+              connection,
+              publicationNames,
+              repeatedCommit.map(SourceCommit::lsn).orElse(position.lsn()));
+      // With a read timeout, pgjdbc would return from the middle of a message, and lose its start.
+      connection.removeReadTimeout();
       // Only now can nothing else advance the slot.
       long confirmedLsn = UnsignedValues.parseLsn(queryColumn("confirmed_flush_lsn"));
       if (isKnown && confirmedLsn > position.lsn()) {
@@ -126,7 +169,12 @@ public record SourceSlot(Connector connector, String name) {
           connection,
           messages,
           server.withLsn(isKnown ? position.lsn() : confirmedLsn),
-          server.lsn());
+          server.lsn(),
+          confirmedLsn,
+          repeatedCommit,
+          isStandby
+              ? Optional.of(connector.connectForReplication(QUERY_TIMEOUT))
+              : Optional.empty());
     } catch (RuntimeException e) {
       connection.close();
       throw e;
@@ -222,8 +270,7 @@ public record SourceSlot(Connector connector, String name) {
         .orElse(0);
   }
 
-  private static SqlException createGapError(String message) {
-    return new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-        .withHint("Drop the subscription, empty its tables, and create it again.");
+  static SqlException createGapError(String message) {
+    return new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message).withHint(GAP_HINT);
   }
 }

@@ -28,6 +28,7 @@ public record SourceTable(
     String rowFilter) {
   private static final String NO_FILTER = "true";
   private static final int FIRST_VERSION_WITH_FILTERS = 15;
+  private static final int ROWS_PER_COUNT_STEP = 20_000;
 
   /** Returns the tables of the publications by OID. Fails if a publication does not exist. */
   public static Map<Long, SourceTable> readTables(
@@ -70,6 +71,15 @@ public record SourceTable(
     return tables;
   }
 
+  /** Returns whether the stream has each change, so that a copied row stays equal to its source. */
+  public static boolean areAllOperationsPublished(
+      SqlConnection connection, List<String> publicationNames) {
+    return connection
+        .queryColumn(
+            "SELECT pubname FROM pg_publication WHERE pubinsert AND pubupdate AND pubdelete AND pubtruncate")
+        .containsAll(publicationNames);
+  }
+
   /** {@code rows} has one row for each column in each publication. */
   private static SourceTable parseTable(List<List<String>> rows) {
     List<String> first = rows.getFirst();
@@ -102,6 +112,23 @@ public record SourceTable(
   public String formatQuery() {
     return "SELECT %s FROM %s WHERE (%s)"
         .formatted(formatColumns(columnNames), formatRelation(), rowFilter);
+  }
+
+  /** Counts the published rows in steps, each of which ends within the read timeout. */
+  public long countRows(SqlConnection connection) {
+    connection.execute("SAVEPOINT counting");
+    lockAndRequireUnchanged(connection);
+    connection.execute(
+        "DECLARE counted NO SCROLL CURSOR FOR SELECT FROM %s WHERE (%s)"
+            .formatted(formatRelation(), rowFilter));
+    long rowCount = 0;
+    long stepRowCount;
+    do {
+      stepRowCount = connection.executeCounted("MOVE " + ROWS_PER_COUNT_STEP + " IN counted");
+      rowCount += stepRowCount;
+    } while (stepRowCount == ROWS_PER_COUNT_STEP);
+    connection.execute("CLOSE counted; ROLLBACK TO counting; RELEASE counting");
+    return rowCount;
   }
 
   public static String formatColumns(List<String> names) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ public final class SqlConnection implements AutoCloseable {
   private static final String SESSION_SETTINGS =
       """
       SET TimeZone = 'UTC'; SET IntervalStyle = 'postgres'; SET extra_float_digits = 3;
+      SET client_min_messages = warning;
       SET bytea_output = 'hex'; SET standard_conforming_strings = on; SET row_security = off;
       SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
       SELECT pg_catalog.set_config(name, '0', false) FROM pg_catalog.pg_settings
@@ -121,6 +123,30 @@ public final class SqlConnection implements AutoCloseable {
     messageListener = listener;
   }
 
+  void removeReadTimeout() {
+    call(
+        () -> {
+          connection.setNetworkTimeout(Runnable::run, 0);
+          return true;
+        });
+  }
+
+  /** Discards the warnings so far, and fails if one of them has {@code state}. */
+  void requireNoWarning(SqlState state, String hint) {
+    SQLWarning first =
+        this.<@Nullable SQLWarning>call(
+            () -> {
+              SQLWarning warnings = connection.getWarnings();
+              connection.clearWarnings();
+              return warnings;
+            });
+    for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
+      if (state.getCode().equals(warning.getSQLState())) {
+        throw new SqlException(state, peerName + ": " + warning.getMessage()).withHint(hint);
+      }
+    }
+  }
+
   public boolean isTurnstile() {
     return isTurnstile;
   }
@@ -135,6 +161,16 @@ public final class SqlConnection implements AutoCloseable {
 
   public void execute(String sql) {
     var _ = queryRows(sql);
+  }
+
+  /** Returns the row count in the command tag of {@code sql}. */
+  long executeCounted(String sql) {
+    return call(
+        () -> {
+          try (Statement statement = connection.createStatement()) {
+            return statement.executeLargeUpdate(sql);
+          }
+        });
   }
 
   /** Returns the rows of all statements of {@code sql}. A null is an empty string. */
