@@ -34,7 +34,21 @@ of guessing. A late abandonment that 0.4.0 has sent has no precondition, and not
 
 ## Cost
 
-Each step in the pause also locks and rewrites the state. The way back has two pauses instead of one. Turnstile keeps the schema
-`turnstile_migration` after a cutover.
+The pause grows faster with the number of tables and sequences. These are single runs with 300 of each and no rows, side by side on three
+overloaded cores, so only the ratios mean something.
+
+| Build | Forward | Back |
+|---|---|---|
+| 0.4.0 | 10.4 s; 5.9 s | 10.8 s; 6.0 s |
+| Each step replaces PostgreSQL's view, beside the first run of 0.4.0 | 18.8 s | 1.0 and 7.4 s |
+| A step only reads it, beside the second | 11.0 s | 0.9 and 6.4 s |
+
+PostgreSQL's steps took 10.3 s against 2.0 s in the first pair, and 4.9 s against about 1.5 s in the second. The rest of that is `ENABLE ALWAYS`, and the type that
+saves a sequence. Turnstile keeps the schema `turnstile_migration` after a cutover.
+
+## Check
+
+A fault at each of the first 240 queries, which is more than either direction sends, passed once, with one of four times of delivery for each.
+Without the comparison of the version, two of the four cases of `lateQueryThatOpensTurnstileHasNoEffect` fail.
 
 **Tests.** `CutoverFaultTest`, `MigrationUpgradeTest`.

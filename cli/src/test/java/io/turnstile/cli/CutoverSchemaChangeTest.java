@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.cli.LocalCluster.NodeOptions;
 import io.turnstile.cli.MigrationServers.Database;
 import io.turnstile.cli.TestCluster.CommandResult;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.workload.Queries;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -172,7 +173,7 @@ final class CutoverSchemaChangeTest {
       Database newSide = isBack ? source : target;
       oldSide.execute(
           "UPDATE %s SET v = 0 WHERE id = 1; DELETE FROM %<s WHERE id = 4".formatted(other));
-      var remainingQueryCount = new AtomicInteger(random.nextInt(20, 130));
+      var remainingQueryCount = new AtomicInteger(random.nextInt(20, isBack ? 110 : 180));
       var hasChanged = new AtomicBoolean();
       CommandResult result;
       try (var proxy =
@@ -427,6 +428,30 @@ final class CutoverSchemaChangeTest {
       assertThat(settings)
           .as(output.toString())
           .containsExactlyInAnyOrder("timezone=America/New_York", "search_path=app, \"A b\"");
+    }
+
+    @Test
+    void returnFindsAChangeThatPostgresHasSkipped() throws Exception {
+      createTable("t", Layout.KEYLESS);
+      servers.runMigration("start").assertSuccess();
+      servers.runMigration("cutover", "--reverse", LONG_PAUSE).assertSuccess();
+      String addition = formatChange(Change.ADD_COLUMN, "app.t", true);
+      source.execute(addition);
+      target.execute("DELETE FROM app.t WHERE id = 1");
+      target.execute(addition);
+
+      assertThat(servers.runMigration("cutover", "--back", LONG_PAUSE).exitCode())
+          .isEqualTo(ExitCode.MISMATCH);
+      assertThat(isWritable(target)).isTrue();
+      assertThat(target.query("SELECT FROM pg_replication_slots")).hasSize(1);
+    }
+
+    @Test
+    void newSequenceIsClosedInTurnstileAtOnce() throws Exception {
+      servers.runMigration("start").assertSuccess();
+      servers.executeOnBoth("CREATE SEQUENCE app.late");
+      String state = target.tryExecute("SELECT nextval('app.late')");
+      KnownIssue.expectFailure(() -> assertThat(state).isEqualTo("2200H"));
     }
 
     private void refreshReverseStream() throws Exception {

@@ -98,12 +98,19 @@ final class StateStore {
 
   /** Stores {@code newState} durably, in one transaction with {@code statements}. */
   void changeState(MigrationState newState, String statements) {
-    compareAndSet(newState, "SET LOCAL synchronous_commit = on;", statements);
+    String compareAndSet =
+        server.isTurnstile()
+            ? formatRowUpdate(newState)
+            : "LOCK TABLE %s; %s CREATE OR REPLACE %s"
+                .formatted(TABLE, formatViewComparison(), formatView(newState));
+    executeScript("SET LOCAL synchronous_commit = on;" + compareAndSet + statements);
+    state = newState;
   }
 
   /** Runs {@code statements} in a transaction that commits only in the current state. */
   void executeInState(String statements) {
-    compareAndSet(getState(), "", statements);
+    executeScript(
+        (server.isTurnstile() ? formatRowUpdate(getState()) : formatViewComparison()) + statements);
   }
 
   /** For statements that cannot be part of a transaction: an item of {@code FROM} with the row. */
@@ -111,16 +118,20 @@ final class StateStore {
     return "%s WHERE %s".formatted(TABLE, formatVersionCondition());
   }
 
-  private void compareAndSet(MigrationState newState, String settings, String statements) {
-    // Turnstile has no statement that raises an error, so a failed comparison divides by zero.
-    String comparison =
-        server.isTurnstile()
-            ? "WITH changed AS (UPDATE %s SET (%s) = (%s) WHERE %s RETURNING 1) SELECT 1 / count(*) FROM changed;"
-                .formatted(TABLE, COLUMNS, formatValues(newState), formatVersionCondition())
-            : "LOCK TABLE %s; SELECT 1 / count(*) FROM %s; CREATE OR REPLACE %s"
-                .formatted(TABLE, formatCurrentRow(), formatView(newState));
+  /** Turnstile has no statement that raises an error, so a failed comparison divides by zero. */
+  private String formatRowUpdate(MigrationState newState) {
+    return "WITH changed AS (UPDATE %s SET (%s) = (%s) WHERE %s RETURNING 1) SELECT 1 / count(*) FROM changed;"
+        .formatted(TABLE, COLUMNS, formatValues(newState), formatVersionCondition());
+  }
+
+  /** Its lock on the view excludes a replacement until the transaction ends. */
+  private String formatViewComparison() {
+    return "SELECT 1 / count(*) FROM %s;".formatted(formatCurrentRow());
+  }
+
+  private void executeScript(String script) {
     try {
-      server.execute(settings + comparison + statements);
+      server.execute(script);
     } catch (SqlException e) {
       throw e.getState() == SqlState.DIVISION_BY_ZERO
           ? new SqlException(
@@ -129,7 +140,6 @@ final class StateStore {
                   .formatted(server.getName(), TABLE))
           : e;
     }
-    state = newState;
   }
 
   private String formatView(MigrationState values) {
