@@ -420,7 +420,6 @@ final class ArchiveWriterTest {
       assertThat(openArchive().deleteBefore(backup)).isPositive();
     }
     archiveOnce(archived);
-    member.batches = history;
     Map<Path, byte[]> files = readFiles();
     List<Path> lostPaths = new ArrayList<>(files.keySet());
     lostPaths.addAll(openArchive().listPartDirectories());
@@ -428,7 +427,9 @@ final class ArchiveWriterTest {
 
     for (Path lostPath : lostPaths) {
       writeFiles(files, lostPath);
-      member.slotPosition = LogPosition.ZERO;
+      // A request of the previous run can still reach the previous member.
+      members.removeLast().network.close();
+      member = addMember(history);
       tryRestore(backup)
           .ifPresent(
               end ->

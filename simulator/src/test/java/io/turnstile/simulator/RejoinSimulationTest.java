@@ -219,7 +219,9 @@ final class RejoinSimulationTest {
     replica.getCore().getChangeLog().sync();
     stopNode(replica);
     LogPosition position = cluster.getModel().getCommittedPosition();
-    waitUntil(() -> source.getCore().getChangeLog().estimateBytesAfter(position) > 100_000);
+    ChangeLog sourceLog = source.getCore().getChangeLog();
+    var _ = sourceLog.createPin(LogPosition.ZERO);
+    waitUntil(() -> sourceLog.estimateBytesAfter(position) > 100_000);
 
     replica.startProcess();
     waitUntilAllServe();
