@@ -6,6 +6,6 @@
 
 **Cause.** It looked for the marker in the given directory.
 
-**Fix.** Readers use the archive's marker. The released 0.4.0 still reads such a part.
+**Fix.** Readers use the archive's marker. The archiver also marks the part that it writes, for the released 0.4.0.
 
-**Test.** `LogArchiveTest.aPartsDirectoryHasTheClusterVersionOfTheArchive`.
+**Test.** `LogArchiveTest.aPartsDirectoryHasTheClusterVersionOfTheArchive`, `ArchiveTest.previousReleaseRefusesAPartOfALaterClusterVersion`.

@@ -10,10 +10,12 @@ import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.SlotCursor;
 import io.turnstile.log.Terms;
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
 import io.turnstile.runtime.MalformedDataException;
+import io.turnstile.runtime.VersionMarker;
 import io.turnstile.server.backup.BackupProtocol;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
@@ -75,6 +77,9 @@ public final class ArchiveWriter implements AutoCloseable {
   /** The archive's last part; its commit point is the archive's end. */
   private ArchivePart part;
 
+  /** The version that this run has recorded in {@link #part}. */
+  private ClusterVersion partVersion = ClusterVersion.FIRST;
+
   private boolean hasReadCatalog;
   private long nextReportNanos = System.nanoTime();
   private long nextWarningNanos = System.nanoTime();
@@ -106,6 +111,7 @@ public final class ArchiveWriter implements AutoCloseable {
       archive.createEarlierScrubbers().forEach(scrubber::addScrubber);
       part.enableVerification().ifPresent(scrubber::addScrubber);
       storeParts();
+      markPartVersion();
     } catch (RuntimeException e) {
       part.close();
       throw e;
@@ -408,6 +414,17 @@ public final class ArchiveWriter implements AutoCloseable {
       archive.storeStart();
       storeParts();
     }
+    markPartVersion();
+  }
+
+  /** Release 0.4.0 reads the marker of the directory that it is given, which can be a part's. */
+  private void markPartVersion() {
+    ClusterVersion version = environment.getVersionGate().getAdmittedVersion();
+    if (!partVersion.isAtLeast(version) && !isLastPartEmpty()) {
+      new VersionMarker(archive.disk(), archive.listPartDirectories().getLast())
+          .writeVersion(version);
+      partVersion = version;
+    }
   }
 
   private void storeParts() {
@@ -582,6 +599,7 @@ public final class ArchiveWriter implements AutoCloseable {
     tableNames.writeIfChanged();
     part.close();
     part = ArchivePart.createNextPart(environment, archive);
+    partVersion = ClusterVersion.FIRST;
     part.enableVerification().ifPresent(scrubber::addScrubber);
     part.reset(start);
   }

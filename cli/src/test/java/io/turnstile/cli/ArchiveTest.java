@@ -389,6 +389,21 @@ final class ArchiveTest {
   }
 
   @Test
+  void previousReleaseRefusesAPartOfALaterClusterVersion() throws Exception {
+    testCluster.start(1);
+    archiveOnce("archive").assertSuccess();
+    var dump =
+        new ProcessBuilder(
+            TestCluster.LAUNCHER, "log", "dump", "--archive=" + getPath("archive/log-000001"));
+
+    TestCluster.CommandResult result =
+        TestCluster.runProcess(PreviousRelease.replaceLauncher(dump));
+
+    assertThat(result.output()).contains("clusterVersion=2");
+    assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
+  }
+
+  @Test
   void dumpCountsEachRowOfAStagedTransactionOnce() throws Exception {
     LocalNode node = testCluster.start(1).getNode(0);
     executeSql(node, "CREATE TABLE payments (id int PRIMARY KEY, note text)");

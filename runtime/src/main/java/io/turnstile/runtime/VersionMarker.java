@@ -20,7 +20,7 @@ public record VersionMarker(Disk disk, Path directory) {
   }
 
   /** Durably records {@code version}, which must not be below {@link #readVersion}. */
-  void writeVersion(ClusterVersion version) {
+  public void writeVersion(ClusterVersion version) {
     Path newFile = directory.resolve(PREFIX + version);
     try (DiskFile file = disk.openForWriting(newFile)) {
       file.sync();
