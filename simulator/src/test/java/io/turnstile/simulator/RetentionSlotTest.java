@@ -2,6 +2,8 @@ package io.turnstile.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.turnstile.changefeed.slot.ClusterSlots;
+import io.turnstile.changefeed.slot.FeedContext;
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.log.ChangeLogConfiguration;
 import io.turnstile.log.LogPosition;
@@ -13,6 +15,7 @@ import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.StateFile;
 import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.sequencer.SlotChange;
+import io.turnstile.server.NodeCore;
 import io.turnstile.server.backup.ArchiveMonitor;
 import io.turnstile.server.backup.BackupProtocol;
 import io.turnstile.server.backup.BackupSource;
@@ -281,6 +284,35 @@ final class RetentionSlotTest {
   }
 
   @Test
+  void aFeedIsNotLostWhileAMemberThatIsCatchingUpCanHaveItsLog() {
+    startVoters(1);
+    SimulatedNode holder = cluster.getNodes().getFirst();
+    var slot = new RetentionSlot("feed-orders", RetentionSlot.Kind.FEED, OWNER_EPOCH, getCursor());
+    var _ = changeSlot(new SlotChange.Acquire(slot, List.of()));
+    cluster.addNodes(2, 0);
+    waitUntilAllServe();
+    waitUntil(() -> cluster.getRaftChecker().getCommittedVoterNodeIds().size() == 3);
+    int holderNodeId = holder.getStatus().orElseThrow().nodeId();
+    SimulatedNode peer = cluster.getNodes().getLast();
+    stopNode(holder);
+    simulation.runFor(Duration.ofSeconds(5));
+    holder.startProcess();
+    simulation.runUntil(
+        () ->
+            peer.getCore().getMembershipView().getMembership().orElseThrow().members().stream()
+                .anyMatch(member -> member.nodeId() == holderNodeId && member.hasUnfinishedJoin()),
+        TIMEOUT);
+    stopNode(holder);
+    cluster.listRunningNodes().forEach(RetentionSlotTest::startFeedSlots);
+
+    simulation.runFor(Duration.ofSeconds(12));
+    assertThat(findSlot(peer, slot.name())).contains(slot);
+
+    var _ = peer.runCommand(core -> core.getSequencerClient().removeNode(holderNodeId));
+    waitUntil(() -> findSlot(peer, slot.name()).orElseThrow().cursor().equals(SlotCursor.UNKNOWN));
+  }
+
+  @Test
   void keepsTheWholeLogIfTheSlotPrecedesIt() {
     startVoters(1);
     waitUntilPurged(new LogPosition(3));
@@ -453,6 +485,22 @@ final class RetentionSlotTest {
                         OWNER_EPOCH,
                         cursor),
                     TIMEOUT));
+  }
+
+  private static void startFeedSlots(SimulatedNode node) {
+    NodeCore core = node.getCore();
+    var _ =
+        new ClusterSlots(
+            new FeedContext(
+                node.getProcess(),
+                node.getNetwork(),
+                core.getChangeLog(),
+                core.getStore(),
+                core.getMembershipView(),
+                core.getSequencerClient(),
+                core.getOrigin(),
+                () -> core.getLifecycle().getStatus().nodeId()),
+            1 << 20);
   }
 
   private static ArchiveMonitor registerBackupHandlers(SimulatedNode node) {

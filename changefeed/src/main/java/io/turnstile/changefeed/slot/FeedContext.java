@@ -31,11 +31,12 @@ public record FeedContext(
     return environment.getClock().getMonotonicNanos();
   }
 
-  /** Returns the members that can have log which this node lacks. */
+  /**
+   * Returns the members that can have log which this node lacks. A restarted one keeps its log
+   * while it catches up.
+   */
   List<Member> listOtherMembers() {
     int nodeId = ownNodeId.getAsInt();
-    return getMembership().members().stream()
-        .filter(member -> member.nodeId() != nodeId && !member.hasUnfinishedJoin())
-        .toList();
+    return getMembership().members().stream().filter(member -> member.nodeId() != nodeId).toList();
   }
 }
