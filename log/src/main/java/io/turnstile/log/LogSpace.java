@@ -32,7 +32,7 @@ final class LogSpace {
   /** The size of the node's shards, once it has been reported. */
   private volatile long dataBytes = Long.MAX_VALUE;
 
-  /** The size of the batches that this process has appended. */
+  /** The disk space of the batches that this process has appended, with their index records. */
   private final AtomicLong appendedBytes = new AtomicLong();
 
   /** The value of {@link #appendedBytes} above which appends from peers pause. */
@@ -63,7 +63,7 @@ final class LogSpace {
   }
 
   void recordAppend(Batch batch) {
-    appendedBytes.addAndGet(batch.getBytes().length);
+    appendedBytes.addAndGet(SegmentFile.getEntryBytes(batch) + SegmentIndex.RECORD_BYTES);
   }
 
   /** Returns the reason if the disk has less than {@link #MIN_WRITABLE_BYTES} free. */
