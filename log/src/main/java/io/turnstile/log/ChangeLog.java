@@ -100,6 +100,13 @@ public interface ChangeLog {
    */
   ReadResult read(Cursor cursor, int maxBytes);
 
+  /**
+   * Reads {@code length} bytes at {@code offset} of the encoded batch of {@code batchBytes} that
+   * follows {@code cursor}, without loading the rest of it. They are unverified, so the caller must
+   * check the hash of the whole batch. Returns empty if only {@link #read} can locate it. Blocks.
+   */
+  Optional<byte[]> readBatchPart(Cursor cursor, int batchBytes, int offset, int length);
+
   /** Like {@link #read}, but returns empty instead of blocking on the disk. */
   Optional<ReadResult> readCached(Cursor cursor, int maxBytes);
 

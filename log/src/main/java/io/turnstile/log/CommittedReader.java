@@ -91,6 +91,13 @@ final class CommittedReader {
     }
   }
 
+  /** See {@link ChangeLog#readBatchPart}. */
+  Optional<byte[]> readBatchPart(Cursor cursor, int batchBytes, int offset, int length) {
+    return writer
+        .findSegment(cursor.position())
+        .flatMap(segment -> reader.readBatchPart(segment, cursor, batchBytes, offset, length));
+  }
+
   /** Returns whether {@code cursor} is a batch boundary of this log. Blocks. */
   boolean hasCursor(Cursor cursor) {
     return cache.contains(cursor)

@@ -74,6 +74,17 @@ final class SegmentFile {
       return batch;
     }
 
+    /** Returns unverified bytes of the next batch, or null unless it has {@code batchBytes}. */
+    byte @Nullable [] readPart(int batchBytes, int partOffset, int length) {
+      long bodyOffset = offset + Integer.BYTES;
+      if (bodyOffset + batchBytes > limitOffset) {
+        return null;
+      }
+      ByteBuffer prefix = ByteBuffer.allocate(Integer.BYTES);
+      file.readFully(prefix, offset);
+      return prefix.getInt(0) == batchBytes ? readBytes(bodyOffset + partOffset, length) : null;
+    }
+
     /** Like {@link #readNext}, for the entry at {@code entryOffset}. */
     @Nullable Batch readAt(long entryOffset, @Nullable Cursor previous) {
       offset = entryOffset;

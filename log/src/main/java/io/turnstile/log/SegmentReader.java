@@ -116,6 +116,22 @@ final class SegmentReader {
     }
   }
 
+  /** See {@link ChangeLog#readBatchPart}. */
+  Optional<byte[]> readBatchPart(
+      Segment segment, Cursor cursor, int batchBytes, int offset, int length) {
+    Location start = findScanStart(segment, cursor.position());
+    if (!start.cursor.equals(cursor)) {
+      return Optional.empty();
+    }
+    Path path = SegmentFile.getPath(directory, segment.start());
+    try (var scanner = new SegmentFile.Scanner(disk, path, start.offset, segment.sizeBytes())) {
+      return Optional.ofNullable(scanner.readPart(batchBytes, offset, length));
+    } catch (UncheckedIOException e) {
+      logger.debug("Cannot read path={}", path, e);
+      return Optional.empty();
+    }
+  }
+
   /**
    * Reads after {@code cursor}, whose position is in {@code segment} and before its end, and not
    * beyond {@code limit}.

@@ -336,6 +336,11 @@ public final class SegmentedChangeLog implements ConsensusLog, AutoCloseable {
   }
 
   @Override
+  public Optional<byte[]> readBatchPart(Cursor cursor, int batchBytes, int offset, int length) {
+    return committedReader.readBatchPart(cursor, batchBytes, offset, length);
+  }
+
+  @Override
   public Optional<ReadResult> readCached(Cursor cursor, int maxBytes) {
     return cache.read(cursor, maxBytes, false);
   }

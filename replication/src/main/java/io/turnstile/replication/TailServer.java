@@ -12,8 +12,6 @@ import io.turnstile.replication.TailProtocol.Reply;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,11 +25,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves subscriptions to the change log. One lock guards all state, so that the thread that
  * appends a batch also sends it, without a handoff. A subscriber behind the cache is served from a
- * worker pool and holds one read's worth of memory; it pins nothing.
+ * worker pool and holds at most {@link #DISK_READ_BYTES}, whatever the size of a batch; it pins
+ * nothing.
  */
 final class TailServer {
   private static final int MAX_SUBSCRIBER_COUNT = 64;
-  private static final int DISK_READ_BYTES = 1 << 20;
+  private static final int DISK_READ_BYTES = SendQueue.MAX_HELD_BYTES;
 
   /** A subscription that has had no poll to answer for this many ticks is dropped. */
   private static final int EXPIRY_TICK_COUNT = 100;
@@ -41,12 +40,7 @@ final class TailServer {
 
   private static final class Subscriber {
     final Deque<CompletableFuture<Reply>> polls = new ArrayDeque<>();
-    final Deque<Batch> unsentBatches = new ArrayDeque<>();
-
-    /** The end of the last batch that entered {@code unsentBatches}. */
-    Cursor cursor;
-
-    int firstBatchOffset;
+    final SendQueue queue;
     int maxReplyBytes;
     long replyCount;
     boolean isReadingDisk;
@@ -56,8 +50,7 @@ final class TailServer {
     @Nullable Refusal refusal;
 
     Subscriber(Cursor cursor, int receivedBytes) {
-      this.cursor = cursor;
-      firstBatchOffset = Math.max(0, receivedBytes);
+      queue = new SendQueue(cursor, receivedBytes);
     }
   }
 
@@ -165,21 +158,23 @@ final class TailServer {
 
   private void sendBatches(Subscriber subscriber) {
     while (!subscriber.polls.isEmpty()) {
-      if (subscriber.refusal == null
-          && subscriber.unsentBatches.isEmpty()
-          && !subscriber.isReadingDisk) {
+      SendQueue queue = subscriber.queue;
+      if (subscriber.refusal == null && queue.isEmpty() && !subscriber.isReadingDisk) {
         changeLog
-            .readCached(subscriber.cursor, TailProtocol.MAX_REPLY_BYTES)
+            .readCached(queue.getCursor(), TailProtocol.MAX_REPLY_BYTES)
             .ifPresentOrElse(
                 result -> acceptRead(subscriber, result), () -> startDiskRead(subscriber));
       }
       if (subscriber.refusal != null) {
         subscriber.polls.remove().complete(new Reply.Refused(subscriber.refusal));
-      } else if (subscriber.unsentBatches.isEmpty()) {
+      } else if (queue.isEmpty()) {
         return;
       } else {
-
-        sendReply(subscriber, takeFragments(subscriber));
+        List<Fragment> fragments = queue.takeFragments(subscriber.maxReplyBytes);
+        for (Fragment fragment : fragments) {
+          sentBytes += fragment.bytes().length;
+        }
+        sendReply(subscriber, fragments);
       }
     }
   }
@@ -187,58 +182,38 @@ final class TailServer {
   private void startDiskRead(Subscriber subscriber) {
     subscriber.isReadingDisk = true;
     pendingReadCount++;
-    Cursor cursor = subscriber.cursor;
+    Cursor cursor = subscriber.queue.getCursor();
+    Optional<SendQueue.Part> nextPart = subscriber.queue.findNextPart();
     diskReaders.execute(
-        () -> {
-          ReadResult result = changeLog.read(cursor, DISK_READ_BYTES);
-          synchronized (this) {
-            subscriber.isReadingDisk = false;
-            pendingReadCount--;
-            readWaitTickCount = 0;
-            acceptRead(subscriber, result);
-            sendBatches(subscriber);
-          }
-        });
+        () ->
+            nextPart
+                .flatMap(
+                    part ->
+                        changeLog.readBatchPart(
+                            cursor, part.batchBytes(), part.offset(), part.length()))
+                .ifPresentOrElse(
+                    bytes -> finishDiskRead(subscriber, () -> subscriber.queue.addNextPart(bytes)),
+                    () -> {
+                      ReadResult result = changeLog.read(cursor, DISK_READ_BYTES);
+                      finishDiskRead(subscriber, () -> acceptRead(subscriber, result));
+                    }));
+  }
+
+  private synchronized void finishDiskRead(Subscriber subscriber, Runnable acceptResult) {
+    subscriber.isReadingDisk = false;
+    pendingReadCount--;
+    readWaitTickCount = 0;
+    acceptResult.run();
+    sendBatches(subscriber);
   }
 
   private static void acceptRead(Subscriber subscriber, ReadResult result) {
     switch (result) {
-      case ReadResult.Batches(List<Batch> batches) -> {
-        for (Batch batch : batches) {
-          subscriber.unsentBatches.add(batch);
-          subscriber.cursor = batch.getEndCursor();
-        }
-      }
+      case ReadResult.Batches(List<Batch> batches) -> subscriber.queue.addBatches(batches);
       case ReadResult.Purged _ -> subscriber.refusal = Refusal.PURGED;
       case ReadResult.Diverged _ -> subscriber.refusal = Refusal.DIVERGED;
       case ReadResult.Damaged _ -> subscriber.refusal = Refusal.DAMAGED;
     }
-  }
-
-  private List<Fragment> takeFragments(Subscriber subscriber) {
-    List<Fragment> fragments = new ArrayList<>();
-    int remainingBytes = subscriber.maxReplyBytes;
-    while (remainingBytes > 0 && !subscriber.unsentBatches.isEmpty()) {
-      byte[] bytes = subscriber.unsentBatches.getFirst().getBytes();
-      if (subscriber.firstBatchOffset >= bytes.length) {
-        // The subscriber has part of another history's batch, and detects that from the size.
-        subscriber.firstBatchOffset = 0;
-      }
-      int offset = subscriber.firstBatchOffset;
-      int length = Math.min(remainingBytes, bytes.length - offset);
-      fragments.add(
-          new Fragment(
-              bytes.length,
-              length == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, offset + length)));
-      remainingBytes -= length;
-      sentBytes += length;
-      subscriber.firstBatchOffset += length;
-      if (subscriber.firstBatchOffset == bytes.length) {
-        subscriber.unsentBatches.removeFirst();
-        subscriber.firstBatchOffset = 0;
-      }
-    }
-    return fragments;
   }
 
   private void sendReply(Subscriber subscriber, List<Fragment> fragments) {
