@@ -296,6 +296,10 @@ final class TailFollower implements TailSubscription.Listener {
   }
 
   private void handleRefusal(Outcome.Refused refused) {
+    if (subscription != null) {
+      // The upstream node has the log, but its answer to the probe is queued behind its batches.
+      catchUpMonitor.setUpstreamLastResort(true);
+    }
     if (firstRefusalTick < 0) {
       firstRefusalTick = tickCount;
     }

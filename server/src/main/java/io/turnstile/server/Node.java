@@ -34,6 +34,7 @@ import io.turnstile.sql.session.SessionRegistry;
 import io.turnstile.sql.sort.SpillLimits;
 import io.turnstile.sql.sort.TemporaryFiles;
 import io.turnstile.sql.statistics.StatisticsService;
+import io.turnstile.storage.StoreTuning;
 import io.turnstile.storage.rocksdb.RocksDbEngineFactory;
 import io.turnstile.subscriber.SubscriptionService;
 import io.turnstile.transaction.TransactionLimits;
@@ -417,7 +418,8 @@ public final class Node {
         memory.configureChangeLog(configuration.logRetentionBytes()),
         memory.configureSequencer(),
         TransactionLimits.DEFAULT,
-        transactionMemory);
+        transactionMemory,
+        StoreTuning.DEFAULT);
   }
 
   private void startSecrets(NodeSecrets secrets) {

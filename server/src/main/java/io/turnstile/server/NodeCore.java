@@ -69,7 +69,8 @@ public final class NodeCore {
       ChangeLogConfiguration changeLog,
       SequencerConfiguration sequencer,
       TransactionLimits transactionLimits,
-      MemoryBudget transactionMemory) {}
+      MemoryBudget transactionMemory,
+      StoreTuning storeTuning) {}
 
   private final SegmentedChangeLog changeLog;
   private final ShardedStore store;
@@ -217,7 +218,9 @@ public final class NodeCore {
         log,
         engineFactory,
         directory,
-        StoreTuning.DEFAULT.withChecksumSegmentBytes(configuration.copyLimits().chunkSizeBytes()));
+        configuration
+            .storeTuning()
+            .withChecksumSegmentBytes(configuration.copyLimits().chunkSizeBytes()));
   }
 
   /**

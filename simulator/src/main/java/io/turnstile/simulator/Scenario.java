@@ -9,6 +9,7 @@ import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.server.NodeCore;
 import io.turnstile.snapshot.CopyLimits;
+import io.turnstile.storage.StoreTuning;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import io.turnstile.transport.Address;
@@ -80,7 +81,8 @@ record Scenario(
       boolean canVote,
       Machine machine,
       boolean shouldBootstrap,
-      List<Address> seedAddresses) {
+      List<Address> seedAddresses,
+      StoreTuning storeTuning) {
     return new NodeCore.Configuration(
         new JoinConfiguration(
             SimulatedNode.DATA_DIRECTORY,
@@ -102,7 +104,8 @@ record Scenario(
         changeLog,
         sequencer,
         transactionLimits,
-        new MemoryBudget(1L << 30));
+        new MemoryBudget(1L << 30),
+        storeTuning);
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.turnstile.simulator;
 
 import io.turnstile.sequencer.lock.LockUse;
+import io.turnstile.storage.StoreTuning;
 import io.turnstile.testing.NetworkLinks;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.readindex.ReadIndexRouting;
@@ -40,6 +41,7 @@ final class SimulatedCluster {
   private long shardDiskBytes;
   private double directRoundBudget = ReadIndexRouting.DEFAULT_DIRECT_ROUND_BUDGET;
   private boolean isDeletionCheckEnabled;
+  private StoreTuning storeTuning = StoreTuning.DEFAULT;
 
   SimulatedCluster(Simulation simulation, Scenario scenario) {
     this.simulation = simulation;
@@ -79,6 +81,26 @@ final class SimulatedCluster {
   /** Sets {@link ReadIndexRouting#directRoundBudget} for the processes that start from now on. */
   void setDirectRoundBudget(double budget) {
     directRoundBudget = budget;
+  }
+
+  StoreTuning getStoreTuning() {
+    return storeTuning;
+  }
+
+  /**
+   * Makes the processes that start from now on apply every pass on their workers, where {@link
+   * SimulatedNode#setApplyDelay} can delay it.
+   */
+  void enableApplyDelays() {
+    storeTuning =
+        new StoreTuning(
+            storeTuning.maxPassBytes(),
+            /* parallelMutationCount= */ 0,
+            storeTuning.applyThreadCount(),
+            storeTuning.flushInterval(),
+            storeTuning.flushLogBytes(),
+            storeTuning.checksumSegmentBytes(),
+            storeTuning.scrubPeriod());
   }
 
   Scenario getScenario() {

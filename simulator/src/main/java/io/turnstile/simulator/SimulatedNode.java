@@ -177,6 +177,13 @@ final class SimulatedNode {
     return instance == null ? 0 : instance.transactionMemory().getUsedBytes();
   }
 
+  /**
+   * Makes the present process apply its log late. See {@link SimulatedCluster#enableApplyDelays}.
+   */
+  void setApplyDelay(Duration delay) {
+    getProcess().setTaskDelay("store-apply", delay);
+  }
+
   /** The clients of the present process begin no further transaction. */
   void stopClients() {
     Objects.requireNonNull(instance).clients().forEach(SimulatedClient::stop);
@@ -481,7 +488,13 @@ final class SimulatedNode {
     List<Address> seedAddresses = hasJoinOption ? cluster.listSeedAddresses() : List.of();
     NodeCore.Configuration configuration =
         scenario.configureNode(
-            getAddress(), zone, canVote, machine, shouldBootstrap, seedAddresses);
+            getAddress(),
+            zone,
+            canVote,
+            machine,
+            shouldBootstrap,
+            seedAddresses,
+            cluster.getStoreTuning());
     var core =
         new NodeCore(
             process,

@@ -189,7 +189,7 @@ final class DamagedBacklogTest {
         "serve and vote");
   }
 
-  private static void corruptEntryAfter(SimulatedNode node, Cursor cursor) {
+  static void corruptEntryAfter(SimulatedNode node, Cursor cursor) {
     String header = new String(Cursor.CODEC.encode(cursor), ISO_8859_1);
     for (Path segment : listSegments(node)) {
       int offset = new String(node.getDisk().readAllBytes(segment), ISO_8859_1).indexOf(header);

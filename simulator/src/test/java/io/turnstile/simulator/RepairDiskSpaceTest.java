@@ -139,6 +139,27 @@ final class RepairDiskSpaceTest {
   }
 
   @Test
+  void discardsADamagedShardOnADiskWithoutAnyFreeBytes() {
+    corruptTableFiles(0);
+    // The copy begins once the registration has been written.
+    getReplica().startProcess();
+    simulation.runUntil(
+        () ->
+            getReplica()
+                .getStatus()
+                .filter(status -> status.phase() == JoinStatus.Phase.COPYING)
+                .isPresent(),
+        TIMEOUT);
+    getDisk().setFull(true);
+
+    assertThat(discardAfterWaitForSpace()).containsExactly(0);
+
+    getDisk().setFull(false);
+    simulation.runUntil(getReplica()::isServing, TIMEOUT);
+    getReplica().checkContents();
+  }
+
+  @Test
   void reopensAnIntactShardWhileTheAdmittedCopyOfADamagedShardHasNoSource() {
     setFreeBytesBesideReserve(SHARD_BYTES * 3 / 2);
     startRepair(2, 1);

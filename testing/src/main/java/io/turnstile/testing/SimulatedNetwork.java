@@ -59,6 +59,7 @@ public final class SimulatedNetwork implements Network {
   private @Nullable UUID clusterId;
   private double bulkBytesPerSecond = Double.POSITIVE_INFINITY;
   private double requestBytesPerSecond = Double.POSITIVE_INFINITY;
+  private double responseBytesPerSecond = Double.POSITIVE_INFINITY;
   private long requestFreeNanos;
   private long requestBytes;
   private long bulkFreeNanos;
@@ -82,6 +83,13 @@ public final class SimulatedNetwork implements Network {
   /** Limits the rate at which this process sends requests. */
   public void setRequestBytesPerSecond(double rate) {
     requestBytesPerSecond = rate;
+  }
+
+  /**
+   * Limits the rate of this process's responses, separately on each connection but the bulk ones.
+   */
+  public void setResponseBytesPerSecond(double rate) {
+    responseBytesPerSecond = rate;
   }
 
   /** Returns the size of all requests that this process has sent. */
@@ -237,6 +245,7 @@ public final class SimulatedNetwork implements Network {
     final Set<Consumer<RpcException>> pendingCalls = new LinkedHashSet<>();
     @Nullable SimulatedNetwork server;
     long receivedCount;
+    long responseFreeNanos;
 
     /** Requests in flight can still arrive after a close, until the first one that is lost. */
     boolean isDroppingRequests;
@@ -336,11 +345,16 @@ public final class SimulatedNetwork implements Network {
     }
 
     private Duration getTransferTime(SimulatedNetwork sender, int byteCount) {
-      return route.trafficClass() != TrafficClass.BULK || isClosed
-          ? Duration.ZERO
-          : Duration.ofNanos(
-              Math.max(sender.reserveBulkBytes(byteCount), reserveBulkBytes(byteCount))
-                  - simulation.getNowNanos());
+      long nowNanos = simulation.getNowNanos();
+      if (isClosed) {
+        return Duration.ZERO;
+      }
+      responseFreeNanos =
+          route.trafficClass() == TrafficClass.BULK
+              ? Math.max(sender.reserveBulkBytes(byteCount), reserveBulkBytes(byteCount))
+              : Math.max(responseFreeNanos, nowNanos)
+                  + (long) (byteCount * 1e9 / sender.responseBytesPerSecond);
+      return Duration.ofNanos(responseFreeNanos - nowNanos);
     }
 
     private void sendResponse(Duration transferTime, Runnable completion) {

@@ -137,7 +137,9 @@ final class CopyDirectory {
     return lastOperation.handle((_, _) -> true);
   }
 
+  /** On a full disk, the copy fails before it has a download that would check the free space. */
   void reportLocalError(String description, Throwable failure) {
+    var _ = services.localLimits().checkDiskSpace();
     transfer
         .progress()
         .setWaitReason(
@@ -161,12 +163,10 @@ final class CopyDirectory {
         () -> {
           CompletableFuture<T> result = waitUntilIdle().thenCompose(_ -> operation.get());
           lastOperation = result;
-          return result.whenComplete(
-              (_, failure) -> {
-                if (failure != null) {
-                  reportLocalError(description, failure);
-                }
-              });
+          transfer
+              .loop()
+              .onCompletion(result, _ -> {}, failure -> reportLocalError(description, failure));
+          return result;
         },
         onSuccess);
   }

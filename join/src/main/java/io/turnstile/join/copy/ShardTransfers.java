@@ -101,10 +101,12 @@ public final class ShardTransfers {
   /**
    * Publishes whether the disk lacks its reserve, for a successor that has stalled outside its
    * copy. On a full disk, not even its log can start.
+   *
+   * @param isWaitingForLog whether it is complete, and waits for a live log that lacks space
    */
-  public void reportLowDiskSpace() {
+  public void reportLowDiskSpace(boolean isWaitingForLog) {
     CopyProgress progress = context.transfer().progress();
-    if (context.isDiskSpaceLow()) {
+    if (isWaitingForLog || context.isDiskSpaceLow()) {
       progress.setWaitReason(
           CopyLimit.DISK_SPACE,
           "the disk of dataDirectory=%s has only freeBytes=%d%s"

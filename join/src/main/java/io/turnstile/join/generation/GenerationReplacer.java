@@ -18,6 +18,8 @@ import io.turnstile.runtime.StateFile;
 import io.turnstile.snapshot.CopyLimit;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -31,8 +33,8 @@ import org.slf4j.LoggerFactory;
  * package; confined to the lifecycle's event loop.
  *
  * <p>Until the installation, the live generation is open and unchanged. It votes, answers polls and
- * is a candidate for a forced recovery, and acknowledges only what continues its own log. If it can
- * catch up after all, the successor is deleted.
+ * is a candidate for a forced recovery, and acknowledges only what continues its own log. If it
+ * catches up after all, the successor is deleted.
  */
 public final class GenerationReplacer {
   /** The node's lifecycle. Called on its event loop. */
@@ -81,6 +83,9 @@ public final class GenerationReplacer {
   private final SuccessorInstaller installer;
   private final SuccessorBuilder.Services builderServices;
 
+  /** The end of the live log when this process began, including uncommitted entries. */
+  private final LogPosition initialLogEnd;
+
   /** A replacement is required exactly while this or {@link #damageEnd} is set. */
   private @Nullable LostTail lostTail;
 
@@ -98,6 +103,11 @@ public final class GenerationReplacer {
 
   /** While set, the replacement cannot be canceled. */
   private boolean isInstalling;
+
+  private boolean isTailRunning;
+
+  /** The latest known commit at the previous check, if the lost log had grown by then. */
+  private @Nullable LogPosition catchUpTarget;
 
   private CompletableFuture<?> archiveCheck = CompletableFuture.allOf();
   private long lastProgressCounter;
@@ -136,16 +146,19 @@ public final class GenerationReplacer {
             observer::onPhaseChanged,
             this::installSuccessor);
     mayHaveSuccessor = host.getFiles().hasSuccessor();
+    initialLogEnd = node.changeLog().getState().last().position();
     loop.scheduleRepeatedly(CHECK_INTERVAL, this::checkLiveGeneration);
   }
 
   public void startTail() {
+    isTailRunning = true;
     node.tail().start(progress.getNodeId(), loss -> loop.execute(() -> handleTailLost(loss)));
   }
 
   /** Also for a log that a node could continue, but more slowly than a copy. */
   public void handleTailLost(Tail.Loss loss) {
-    var _ = node.tail().stop();
+    var _ = stopTail();
+    catchUpTarget = null;
     boolean wasRequired = isReplacementRequired();
     lostTail =
         new LostTail(loss, node.changeLog().getState().last().position(), getRecoveryCount());
@@ -177,6 +190,14 @@ public final class GenerationReplacer {
   /** Returns whether the downloads on disk can belong to a successor that will be resumed. */
   public boolean mayHaveSuccessor() {
     return mayHaveSuccessor;
+  }
+
+  /**
+   * Completes when the live shards have applied a batch that no earlier process had. The log then
+   * continues, and no damage in it stops them.
+   */
+  public CompletableFuture<?> waitUntilLiveGenerationAdvances() {
+    return node.store().waitUntilApplied(initialLogEnd.plus(1));
   }
 
   /** Deletes the successor of an earlier process, because the live log continues. */
@@ -212,6 +233,11 @@ public final class GenerationReplacer {
     return builder == null
         ? CompletableFuture.runAsync(host.getFiles()::deleteSuccessor, worker)
         : CompletableFuture.allOf(builder.deleteSuccessor(host.getFiles()));
+  }
+
+  private CompletableFuture<Void> stopTail() {
+    isTailRunning = false;
+    return node.tail().stop();
   }
 
   private boolean isReplacementRequired() {
@@ -290,6 +316,9 @@ public final class GenerationReplacer {
         () ->
             observer
                 .discardUnverifiedShards()
+                .thenComposeAsync(_ -> abandonPausedLog(), loop)
+                .thenComposeAsync(
+                    _ -> lostTail != null ? stopTail() : CompletableFuture.allOf(), loop)
                 .thenComposeAsync(_ -> installer.createPlan(successor, findLoss()), loop),
         plan -> {
           isInstalling = true;
@@ -306,6 +335,30 @@ public final class GenerationReplacer {
               },
               failure -> node.environment().halt("cannot open the installed shards", failure));
         });
+  }
+
+  /**
+   * The live shards pin the log after its damage. Once that has paused it, it never reaches the
+   * successor's end, so it is replaced too, unless an archive needs it.
+   */
+  private CompletableFuture<Void> abandonPausedLog() {
+    if (!isLiveLogPaused()) {
+      return CompletableFuture.allOf();
+    }
+    return observer
+        .hasUnarchivedLog()
+        .thenAcceptAsync(
+            hasUnarchivedLog -> {
+              if (!hasUnarchivedLog && isLiveLogPaused()) {
+                handleTailLost(new Tail.Loss("its log lacks disk space", /* hasDiverged= */ false));
+              }
+            },
+            loop);
+  }
+
+  /** Returns whether the successor is to continue the live log, which lacks the space for that. */
+  private boolean isLiveLogPaused() {
+    return damageEnd != null && lostTail == null && node.changeLog().findAppendPause().isPresent();
   }
 
   private void endReplacement(boolean isInstalled) {
@@ -326,7 +379,7 @@ public final class GenerationReplacer {
     if (isInstalling) {
       return;
     }
-    if (lostTail != null ? mayLogContinue(lostTail) : !hasShardBefore(damageEnd)) {
+    if (lostTail != null ? checkLogRecovery(lostTail) : !hasShardBefore(damageEnd)) {
       logger.info("Keeping the log and the shards, because they can catch up");
       endReplacement(/* isInstalled= */ false);
       return;
@@ -341,13 +394,14 @@ public final class GenerationReplacer {
       return;
     }
     stalledCheckCount = 0;
-    if (progress.getStatus().phase() != Phase.COPYING) {
-      transfers.reportLowDiskSpace();
+    Phase phase = progress.getStatus().phase();
+    if (phase != Phase.COPYING) {
+      transfers.reportLowDiskSpace(phase == Phase.CHECKING_DIGESTS && isLiveLogPaused());
     }
     // The request tells a new leader how far the successor is committed.
     var _ = leaderQuery.fetchCommitPoint(findSuccessorEnd());
     // A node that has returned can have the only log that continues the live one.
-    if (findLoss().filter(loss -> !loss.hasDiverged()).isPresent()) {
+    if (!isTailRunning && findLoss().filter(loss -> !loss.hasDiverged()).isPresent()) {
       startTail();
     }
   }
@@ -366,11 +420,29 @@ public final class GenerationReplacer {
     }
   }
 
-  /** A forced recovery can continue this log. If it does not, the tail is lost again. */
-  private boolean mayLogContinue(LostTail lost) {
-    return getRecoveryCount() > lost.recoveryCount()
-        || (!lost.loss().hasDiverged()
-            && node.changeLog().getState().committed().position().isAfter(lost.lastPosition()));
+  /**
+   * Returns whether the live log has recovered from its loss. A forced recovery can continue it; if
+   * it does not, the tail is lost again. A slow node can extend it without ever bringing it up to
+   * date, so it must catch up before the successor is deleted, unless that lacks disk space.
+   */
+  private boolean checkLogRecovery(LostTail lost) {
+    if (getRecoveryCount() > lost.recoveryCount()) {
+      return true;
+    }
+    LogPosition committed = node.changeLog().getState().committed().position();
+    if (lost.loss().hasDiverged() || !committed.isAfter(lost.lastPosition())) {
+      return false;
+    }
+    if (progress.getStatus().copyLimit() == CopyLimit.DISK_SPACE
+        || (catchUpTarget != null && !committed.isBefore(catchUpTarget))) {
+      return true;
+    }
+    catchUpTarget =
+        Collections.max(
+            List.of(
+                node.tail().getKnownCommittedPosition(),
+                findSuccessorEnd().map(Cursor::position).orElse(committed)));
+    return false;
   }
 
   private boolean hasShardBefore(@Nullable LogPosition position) {

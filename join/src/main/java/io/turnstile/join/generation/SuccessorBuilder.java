@@ -29,6 +29,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the successor generation, without any commit, and without changing the live one. Confined
@@ -71,6 +72,9 @@ final class SuccessorBuilder {
 
   /** True from the end of step 1 until step 5 ends; only then does a loss interrupt the steps. */
   private boolean isFilling;
+
+  /** Non-null during steps 3 and 4. */
+  private @Nullable SuccessorComparison comparison;
 
   /** The last change of the successor's files by this class; each waits for the one before. */
   private CompletableFuture<?> lastOperation = CompletableFuture.allOf();
@@ -143,9 +147,15 @@ final class SuccessorBuilder {
     SlowTail.findLoss(successor.tail(), store).ifPresent(this::handleTailLost);
   }
 
+  private void cancelSteps() {
+    steps.cancelSteps();
+    Optional.ofNullable(comparison).ifPresent(SuccessorComparison::close);
+    comparison = null;
+  }
+
   private void stopFilling() {
     isFilling = false;
-    steps.cancelSteps();
+    cancelSteps();
     CompletableFuture<Void> copiesStopped = copier.cancelCopies();
     CompletableFuture<Void> tailStopped = successor.tail().stop();
     var _ = enqueueOperation(() -> CompletableFuture.allOf(copiesStopped, tailStopped));
@@ -186,7 +196,7 @@ final class SuccessorBuilder {
   }
 
   private void copyMissingShards() {
-    steps.cancelSteps();
+    cancelSteps();
     successor
         .tail()
         .start(services.progress().getNodeId(), loss -> loop.execute(() -> handleTailLost(loss)));
@@ -233,7 +243,9 @@ final class SuccessorBuilder {
   }
 
   private void verifySuccessor() {
-    steps.cancelSteps();
+    cancelSteps();
+    var started = new SuccessorComparison(successor, services.peerShards());
+    comparison = started;
     services.onPhaseChanged().accept(Phase.CATCHING_UP);
     steps.runStep(
         "verify the successor",
@@ -242,13 +254,14 @@ final class SuccessorBuilder {
           return services
               .fetchLeaderPoint()
               .get()
-              .thenComposeAsync(point -> verifyAt(point, unconfirmedCursors), loop);
+              .thenComposeAsync(point -> verifyAt(point, unconfirmedCursors, started), loop);
         },
         Runnable::run);
   }
 
   /** Completes with what must follow. {@code unconfirmedCursors} precede the request for it. */
-  private CompletableFuture<Runnable> verifyAt(CommitPoint point, List<Cursor> unconfirmedCursors) {
+  private CompletableFuture<Runnable> verifyAt(
+      CommitPoint point, List<Cursor> unconfirmedCursors, SuccessorComparison started) {
     Cursor cursor = point.cursor();
     services.progress().setBarrier(cursor.position());
     loop.schedule(
@@ -264,7 +277,8 @@ final class SuccessorBuilder {
             result ->
                 switch (result) {
                   case ReadResult.Batches _ ->
-                      findMismatchedShards(cursor)
+                      started
+                          .findMismatchedShards(cursor)
                           .thenApply(indexes -> () -> finishVerification(point, indexes));
                   case ReadResult.Diverged _ ->
                       CompletableFuture.<Runnable>completedFuture(
@@ -276,25 +290,8 @@ final class SuccessorBuilder {
             loop);
   }
 
-  private CompletableFuture<List<Integer>> findMismatchedShards(Cursor cursor) {
-    return services
-        .peerShards()
-        .fetchTrustedDigests(cursor)
-        .thenCompose(
-            digests ->
-                Futures.collectAll(
-                    IntStream.range(0, shardCount)
-                        .mapToObj(index -> store.matchesDigest(index, digests.get(index)))
-                        .toList()))
-        .thenApply(
-            matches ->
-                IntStream.range(0, shardCount)
-                    .filter(index -> !matches.get(index))
-                    .boxed()
-                    .toList());
-  }
-
   private void finishVerification(CommitPoint point, List<Integer> mismatchedIndexes) {
+    cancelSteps();
     if (mismatchedIndexes.isEmpty()) {
       services.onPhaseChanged().accept(Phase.CHECKING_DIGESTS);
       steps.runStep(

@@ -50,11 +50,11 @@ record SuccessorInstaller(
 
   /**
    * Fails while the live log has yet to reach the successor's end, unless {@code loss} says that it
-   * never will.
+   * never will. In that case the live tail must have stopped.
    */
   CompletableFuture<Plan> createPlan(Generation successor, Optional<Tail.Loss> loss) {
-    return (loss.isPresent() ? node.tail().stop() : CompletableFuture.allOf())
-        .thenApplyAsync(_ -> compareLogs(successor.changeLog().getCommitPoint(), loss), worker);
+    return CompletableFuture.supplyAsync(
+        () -> compareLogs(successor.changeLog().getCommitPoint(), loss), worker);
   }
 
   private Plan compareLogs(CommitPoint point, Optional<Tail.Loss> loss) {

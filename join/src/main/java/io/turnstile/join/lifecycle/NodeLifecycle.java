@@ -152,7 +152,8 @@ public final class NodeLifecycle {
     readiness =
         new ReadinessSteps(
             steps,
-            new ReadyBarrier(node, loop, identityWorker, progress, peerShards),
+            new ReadyBarrier(node, loop, identityWorker, progress),
+            new DigestComparison(node, loop, peerShards),
             node.store(),
             resolver.getStore(),
             verification,
@@ -311,9 +312,8 @@ public final class NodeLifecycle {
       case State.CheckingDigests _ -> readiness.checkDigests();
       case State.Announcing _ -> readiness.announceServing(getAnnouncer());
       case State.Serving _ -> {
-        replacer.deleteSuccessor();
         replacer.deleteRefusal();
-        deleteEarlierDownloads();
+        deleteSuccessorAndDownloads();
       }
     }
   }
@@ -372,7 +372,7 @@ public final class NodeLifecycle {
     if (hasLog()) {
       startupSteps.runStep(
           "choose between the log and the files",
-          () -> rejoinPlanner.findReasonToCopy(getIdentity().nodeId()),
+          () -> rejoinPlanner.findReasonToCopy(getIdentity().nodeId(), replacer.mayHaveSuccessor()),
           reason ->
               reason
                   .map(text -> new Tail.Loss(text, /* hasDiverged= */ false))
@@ -482,8 +482,19 @@ public final class NodeLifecycle {
     }
   }
 
+  private void deleteSuccessorAndDownloads() {
+    replacer.deleteSuccessor();
+    deleteEarlierDownloads();
+  }
+
   private void catchUp() {
     deleteEarlierDownloads();
+    if (replacer.mayHaveSuccessor()) {
+      // The successor takes disk space, and its downloads pin the whole log until they are deleted.
+      steps.runSteps(
+          this::deleteSuccessorAndDownloads,
+          new Step("continue the live log", replacer::waitUntilLiveGenerationAdvances));
+    }
     readiness.catchUp();
   }
 

@@ -8,6 +8,8 @@ import io.turnstile.membership.identity.IdentityStore;
 import io.turnstile.storage.Store;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * The work of the three states between the last installation and {@link State.Serving}. It ends
@@ -16,6 +18,7 @@ import java.util.List;
 record ReadinessSteps(
     StepRunner steps,
     ReadyBarrier readyBarrier,
+    DigestComparison digestComparison,
     Store store,
     IdentityStore identityStore,
     ShardVerification verification,
@@ -38,9 +41,11 @@ record ReadinessSteps(
   }
 
   void checkDigests() {
+    Supplier<CompletableFuture<List<Integer>>> comparison =
+        digestComparison.createStep(getNodeId());
     steps.runStep(
         "compare digests",
-        () -> readyBarrier.failAtRecovery(readyBarrier.findMismatchedShards(getNodeId())),
+        () -> readyBarrier.failAtRecovery(comparison.get()),
         mismatchedShardIndexes -> {
           verification.markUnverified(mismatchedShardIndexes);
           if (mismatchedShardIndexes.isEmpty()) {

@@ -1,12 +1,9 @@
 package io.turnstile.join.lifecycle;
 
 import io.turnstile.join.JoinProgress;
-import io.turnstile.join.copy.PeerShards;
-import io.turnstile.join.copy.ShardVerification;
 import io.turnstile.log.ChangeLog.ReadResult;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
-import io.turnstile.log.Member;
 import io.turnstile.log.Terms;
 import io.turnstile.membership.JoinDependencies;
 import io.turnstile.runtime.Clock;
@@ -16,40 +13,28 @@ import io.turnstile.storage.Store;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
-/** The checks that a node passes at a fresh barrier before it serves, and their server side. */
+/**
+ * The check of the log and the lag that a node passes at a fresh barrier before it serves, and the
+ * server side of {@link DigestComparison}.
+ */
 final class ReadyBarrier {
   /** Empty if the peer does not serve or has no digests at the requested barrier. */
-  private record PeerDigests(Optional<Store.Digests> digests) {}
+  record PeerDigests(Optional<Store.Digests> digests) {}
 
-  private static final RpcMethod<LogPosition, PeerDigests> GET_DIGESTS =
+  static final RpcMethod<LogPosition, PeerDigests> GET_DIGESTS =
       RpcMethod.of("join.getDigests", TrafficClass.CONTROL, LogPosition.class, PeerDigests.class);
-  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(3);
-  private static final int QUERIED_PEER_COUNT = 2;
 
   private final JoinDependencies node;
-  private final EventLoop loop;
   private final Executor diskWorker;
   private final JoinProgress progress;
-  private final PeerShards peerShards;
 
-  ReadyBarrier(
-      JoinDependencies node,
-      EventLoop loop,
-      Executor diskWorker,
-      JoinProgress progress,
-      PeerShards peerShards) {
-    this.peerShards = peerShards;
+  ReadyBarrier(JoinDependencies node, EventLoop loop, Executor diskWorker, JoinProgress progress) {
     this.node = node;
-    this.loop = loop;
     this.diskWorker = diskWorker;
     this.progress = progress;
     node.network()
@@ -132,116 +117,5 @@ final class ReadyBarrier {
       case ReadResult.Purged _, ReadResult.Damaged _ ->
           throw new IllegalStateException("the change log cannot be read at barrier=" + barrier);
     };
-  }
-
-  /**
-   * Appends a barrier, and returns the indexes of the shards whose digests there differ from a
-   * serving peer's, or else from a trusted copy's. Fails if no comparison was possible.
-   */
-  CompletableFuture<List<Integer>> findMismatchedShards(int nodeId) {
-    if (!peerShards.getVerification().needsComparison()) {
-      // The lost shards were reopened, and none was copied.
-      return CompletableFuture.completedFuture(List.of());
-    }
-    return node.sequencerClient()
-        .appendBarrier(nodeId, false)
-        .thenCompose(
-            barrier ->
-                node.store()
-                    .getDigests(barrier.position())
-                    .thenCombine(
-                        fetchPeerDigests(nodeId, barrier)
-                            .exceptionallyComposeAsync(_ -> collectShardDigests(barrier), loop),
-                        (local, peer) -> {
-                          Store.Digests own =
-                              local.orElseThrow(
-                                  () ->
-                                      new IllegalStateException(
-                                          "the local digests at position="
-                                              + barrier.position()
-                                              + " expired"));
-                          return IntStream.range(0, peer.shardDigests().size())
-                              .filter(
-                                  i ->
-                                      !own.cursor().equals(barrier)
-                                          || !own.shardDigests()
-                                              .get(i)
-                                              .equals(peer.shardDigests().get(i)))
-                              .boxed()
-                              .toList();
-                        }));
-  }
-
-  /**
-   * Takes each unverified shard's digest from the members that have a trusted copy of that shard,
-   * and the others from this node.
-   */
-  private CompletableFuture<Store.Digests> collectShardDigests(Cursor barrier) {
-    ShardVerification verification = peerShards.getVerification();
-    int shardCount = node.membershipView().getMembership().orElseThrow().shardCount();
-    List<Integer> unverifiedIndexes =
-        IntStream.range(0, shardCount)
-            .filter(i -> verification.getStatus(i) != ShardVerification.Status.VERIFIED)
-            .boxed()
-            .toList();
-    return peerShards
-        .findTrustedCopies(unverifiedIndexes, barrier)
-        .thenCombine(
-            node.store().getDigests(barrier.position()),
-            (copies, local) -> {
-              List<Long> digests = new ArrayList<>(local.orElseThrow().shardDigests());
-              for (int i = 0; i < unverifiedIndexes.size(); i++) {
-                int shardIndex = unverifiedIndexes.get(i);
-                List<PeerShards.ShardReport> reports = copies.get(i);
-                List<Long> peerDigests =
-                    reports.stream()
-                        .flatMap(report -> report.digest().stream())
-                        .distinct()
-                        .toList();
-                // A copy of unknown status can confirm this one, but cannot condemn it.
-                if (peerDigests.size() != 1
-                    || (reports.getFirst().status() != ShardVerification.Status.VERIFIED
-                        && !peerDigests.contains(digests.get(shardIndex)))) {
-                  throw new IllegalStateException(
-                      "no serving peer returned digests at position=%s, and the trusted copies of shardIndex=%d have digests=%s"
-                          .formatted(barrier.position(), shardIndex, peerDigests));
-                }
-                digests.set(shardIndex, peerDigests.getFirst());
-              }
-              return new Store.Digests(barrier, digests);
-            });
-  }
-
-  /** Asks several peers at once and takes the first answer, so that a paused peer costs no time. */
-  private CompletableFuture<Store.Digests> fetchPeerDigests(int nodeId, Cursor barrier) {
-    List<Member> peers =
-        node.membershipView().getMembership().orElseThrow().members().stream()
-            .filter(member -> member.isServing() && member.nodeId() != nodeId)
-            .collect(Collectors.toCollection(ArrayList::new));
-    Collections.shuffle(peers, node.environment().getRandom());
-    var firstAnswer = new CompletableFuture<Store.Digests>();
-    CompletableFuture<?>[] calls =
-        peers.stream()
-            .limit(QUERIED_PEER_COUNT)
-            .map(
-                peer ->
-                    node.network()
-                        .call(peer.getPeerAddress(), GET_DIGESTS, barrier.position(), PEER_TIMEOUT)
-                        .thenAccept(
-                            answer ->
-                                answer
-                                    .digests()
-                                    .filter(digests -> digests.cursor().equals(barrier))
-                                    .ifPresent(firstAnswer::complete)))
-            .toArray(CompletableFuture<?>[]::new);
-    var _ =
-        CompletableFuture.allOf(calls)
-            .whenCompleteAsync(
-                (_, _) ->
-                    firstAnswer.completeExceptionally(
-                        new IllegalStateException(
-                            "no serving peer returned digests at position=" + barrier.position())),
-                loop);
-    return firstAnswer;
   }
 }

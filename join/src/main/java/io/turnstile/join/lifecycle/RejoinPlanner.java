@@ -71,8 +71,13 @@ final class RejoinPlanner {
     this.unarchivedLogCheck = unarchivedLogCheck;
   }
 
-  /** Completes with a reason if copying is cheaper and no archive needs the log. Never fails. */
-  CompletableFuture<Optional<String>> findReasonToCopy(int nodeId) {
+  /**
+   * Completes with a reason if copying is cheaper and no archive needs the log. Never fails.
+   *
+   * @param hasSuccessor whether an earlier process has begun a copy, whose files already take a
+   *     part of the space that it needs
+   */
+  CompletableFuture<Optional<String>> findReasonToCopy(int nodeId, boolean hasSuccessor) {
     Membership view = node.membershipView().getMembership().orElse(null);
     ChangeLog.Bounds bounds = node.changeLog().getBounds().orElse(null);
     if (view == null || bounds == null) {
@@ -94,7 +99,7 @@ final class RejoinPlanner {
     return firstAnswer
         .thenCompose(
             backlog ->
-                compareCosts(backlog, view.shardCount())
+                compareCosts(backlog, view.shardCount(), hasSuccessor)
                     .thenCompose(reason -> rejectCopyIfLogIsUnarchived(reason, backlog.peers)))
         .exceptionally(_ -> Optional.empty());
   }
@@ -136,7 +141,8 @@ final class RejoinPlanner {
         .toList();
   }
 
-  private CompletableFuture<Optional<String>> compareCosts(Backlog backlog, int shardCount) {
+  private CompletableFuture<Optional<String>> compareCosts(
+      Backlog backlog, int shardCount, boolean hasSuccessor) {
     long breakEvenBytes = REPLAY_COST * (backlog.logBytes - minSkippedLogBytes);
     // A voter would acknowledge nothing during the copy.
     if (backlog.isVoter || breakEvenBytes <= 0) {
@@ -153,7 +159,8 @@ final class RejoinPlanner {
                       0, backlog.dataBytes - sharedBytes.stream().mapToLong(Long::longValue).sum());
               String sizes = "logBytes=" + backlog.logBytes + " changedFileBytes=" + changedBytes;
               logger.info("This node has missed {}", sizes);
-              return changedBytes < breakEvenBytes && hasSpaceForCopy(changedBytes, backlog)
+              return changedBytes < breakEvenBytes
+                      && (hasSuccessor || hasSpaceForCopy(changedBytes, backlog))
                   ? Optional.of("copying is faster than replay, with " + sizes)
                   : Optional.empty();
             });

@@ -18,6 +18,7 @@ import io.turnstile.server.NodeCore;
 import io.turnstile.snapshot.CopyLimits;
 import io.turnstile.sql.SqlEngine;
 import io.turnstile.sql.session.SessionFactory;
+import io.turnstile.storage.StoreTuning;
 import io.turnstile.storage.rocksdb.RocksDbEngineFactory;
 import io.turnstile.transaction.TransactionLimits;
 import io.turnstile.transport.Address;
@@ -163,7 +164,8 @@ final class ScratchNode implements AutoCloseable {
                 new ChangeLogConfiguration(LOG_BYTES, Duration.ofHours(1), LOG_BYTES, LOG_BYTES, 0),
                 new SequencerConfiguration(WINDOW_WRITE_COUNT),
                 TransactionLimits.DEFAULT,
-                memory),
+                memory,
+                StoreTuning.DEFAULT),
             _ -> {});
     started.start();
     return started;
