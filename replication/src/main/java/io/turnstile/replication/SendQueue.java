@@ -3,7 +3,6 @@ package io.turnstile.replication;
 import io.turnstile.log.Batch;
 import io.turnstile.log.Cursor;
 import io.turnstile.replication.TailProtocol.Fragment;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +24,18 @@ final class SendQueue {
   /** A range of the encoded batch that follows {@link #getCursor}. */
   record Part(int batchBytes, int offset, int length) {}
 
-  private record Entry(int batchBytes, ByteBuffer unsentBytes) {}
+  /** Consecutive bytes of a batch, of which those before {@code offset} have been sent. */
+  private static final class Entry {
+    final int batchBytes;
+    final byte[] bytes;
+    int offset;
+
+    Entry(int batchBytes, byte[] bytes, int offset) {
+      this.batchBytes = batchBytes;
+      this.bytes = bytes;
+      this.offset = offset;
+    }
+  }
 
   private record BatchSummary(int sizeBytes, Cursor end) {}
 
@@ -63,12 +73,11 @@ final class SendQueue {
       }
       var summary = new BatchSummary(bytes.length, batch.getEndCursor());
       if (bytes.length > MAX_HELD_BYTES) {
-        byte[] part = new byte[getNextPart(summary).length()];
-        System.arraycopy(bytes, batchOffset, part, 0, part.length);
-        addBytes(summary, ByteBuffer.wrap(part));
+        int partEnd = batchOffset + getNextPart(summary).length();
+        addBytes(summary, Arrays.copyOfRange(bytes, batchOffset, partEnd), 0);
         return;
       }
-      addBytes(summary, ByteBuffer.wrap(bytes).position(batchOffset));
+      addBytes(summary, bytes, batchOffset);
     }
   }
 
@@ -79,7 +88,7 @@ final class SendQueue {
 
   /** Adds the bytes of {@link #findNextPart}. */
   void addNextPart(byte[] bytes) {
-    addBytes(Objects.requireNonNull(incompleteBatch), ByteBuffer.wrap(bytes));
+    addBytes(Objects.requireNonNull(incompleteBatch), bytes, 0);
   }
 
   /** Removes up to {@code maxBytes}. */
@@ -88,16 +97,16 @@ final class SendQueue {
     int remainingBytes = maxBytes;
     while (remainingBytes > 0 && !entries.isEmpty()) {
       Entry entry = entries.getFirst();
-      ByteBuffer unsent = entry.unsentBytes();
-      int length = Math.min(remainingBytes, unsent.remaining());
-      byte[] bytes = unsent.array();
-      int offset = unsent.position();
+      byte[] bytes = entry.bytes;
+      int offset = entry.offset;
+      int length = Math.min(remainingBytes, bytes.length - offset);
       fragments.add(
           new Fragment(
-              entry.batchBytes(),
+              entry.batchBytes,
               length == bytes.length ? bytes : Arrays.copyOfRange(bytes, offset, offset + length)));
       remainingBytes -= length;
-      if (!unsent.position(offset + length).hasRemaining()) {
+      entry.offset += length;
+      if (entry.offset == bytes.length) {
         entries.removeFirst();
       }
     }
@@ -109,9 +118,9 @@ final class SendQueue {
         batch.sizeBytes(), batchOffset, Math.min(PART_BYTES, batch.sizeBytes() - batchOffset));
   }
 
-  private void addBytes(BatchSummary batch, ByteBuffer bytes) {
-    entries.add(new Entry(batch.sizeBytes(), bytes));
-    batchOffset += bytes.remaining();
+  private void addBytes(BatchSummary batch, byte[] bytes, int offset) {
+    entries.add(new Entry(batch.sizeBytes(), bytes, offset));
+    batchOffset += bytes.length - offset;
     if (batchOffset < batch.sizeBytes()) {
       incompleteBatch = batch;
     } else {

@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 final class JoinLivenessTest {
   /** Why the replica copies. */
-  private enum Cause {
+  enum Cause {
     FIRST_JOIN(""),
     PURGED_LOG("no other node can continue"),
     LONG_BACKLOG("copying is faster than replay"),
@@ -53,7 +53,7 @@ final class JoinLivenessTest {
     }
   }
 
-  private enum Fault {
+  enum Fault {
     NONE,
     /** Every peer applies its log later than a request for its digests waits. */
     LAGGING_PEERS,
