@@ -16,23 +16,34 @@ import org.junit.jupiter.api.Test;
 final class RemovalDuringPromotionTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  private final Simulation simulation = new Simulation(1);
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(
-          simulation,
-          new Scenario(
-              Scenario.Focus.ALL,
-              1,
-              4096,
-              1e6,
-              ChangeLogConfiguration.createDefault(1 << 30),
-              ConsensusTuning.DEFAULT,
-              new SequencerConfiguration(1024),
-              TransactionLimits.DEFAULT));
-  private final Operator operator = new Operator(cluster);
+  private static final int SEED_COUNT = 10;
 
+  /** Whether the drain begins before the leader proposes the demotion depends on the seed. */
   @Test
   void drainedNodeKeepsVotingUntilTheMajorityNoLongerNeedsIt() {
+    int checkedSeedCount = 0;
+    for (long seed = 1; seed <= SEED_COUNT; seed++) {
+      checkedSeedCount += checkRemovalIfDrainPrecedesDemotion(seed) ? 1 : 0;
+    }
+    assertThat(checkedSeedCount).isPositive();
+  }
+
+  /** Returns whether the node still voted when its drain began. */
+  private static boolean checkRemovalIfDrainPrecedesDemotion(long seed) {
+    var simulation = new Simulation(seed);
+    var cluster =
+        new SimulatedCluster(
+            simulation,
+            new Scenario(
+                Scenario.Focus.ALL,
+                1,
+                4096,
+                1e6,
+                ChangeLogConfiguration.createDefault(1 << 30),
+                ConsensusTuning.DEFAULT,
+                new SequencerConfiguration(1024),
+                TransactionLimits.DEFAULT));
+    var operator = new Operator(cluster);
     cluster.addNodes(1, 1);
     operator.waitForAll(SimulatedNode::isServing, "serve");
     cluster.addNodes(2, 0);
@@ -61,7 +72,9 @@ final class RemovalDuringPromotionTest {
     simulation.runFor(Duration.ofMillis(20));
     List.of(voter, leaving).forEach(node -> node.getProcess().setPaused(false));
     simulation.runUntil(drainStart::isDone, TIMEOUT);
-    assertThat(raft.getProposedVoterNodeIds()).contains(nodeId);
+    if (!raft.getProposedVoterNodeIds().contains(nodeId)) {
+      return false;
+    }
     voter.killProcess();
     simulation.runFor(Duration.ofSeconds(10));
     leaving.getProcess().runStep(() -> drainEnd.complete(null));
@@ -74,5 +87,6 @@ final class RemovalDuringPromotionTest {
     simulation.runUntil(() -> !cluster.getNodes().contains(leaving), TIMEOUT);
     operator.restoreWrites();
     assertThat(simulation.getCounts()).doesNotContainKey("forcedRecoveries");
+    return true;
   }
 }
