@@ -34,4 +34,5 @@ The change count first came from the commit's row counts alone. Those include th
 
 - For commits under cluster version 1, only the net writes of a publication's key are known. A drop that such a transaction hides stays
   unnoticed, and its `SET (publish)` looks like a creation, which can give a needless `42704` to a stream that starts before it.
+- By reading, a rename or creation in a staged transaction under cluster version 1 can still hide the backlog, because its key is written later.
 - A stream starts with a scan of the catalog's tables.

@@ -44,8 +44,8 @@ final class FeedUpgradeTest {
     assertThat(readTwoTransactions(currentUrl, "p")).isEqualTo(events);
 
     // The previous release logs no events, so these are inferred.
-    execute(previousUrl, "ALTER PUBLICATION p RENAME TO renamed");
-    execute(previousUrl, "CREATE PUBLICATION newer FOR TABLE t");
+    execute(previousUrl, "ALTER PUBLICATION p RENAME TO renamed; INSERT INTO u VALUES (1)");
+    execute(previousUrl, "CREATE PUBLICATION newer FOR TABLE t; INSERT INTO t VALUES (9)");
     assertThat(readTwoTransactions(currentUrl, "renamed")).isEqualTo(events);
     assertFails(() -> readTwoTransactions(currentUrl, "newer"), "42704");
     try (var feed = new FeedClient(currentUrl)) {

@@ -527,6 +527,24 @@ final class PublisherTest {
   }
 
   @Test
+  void retryKeepsTheSnapshotWhoseLsnItHasGot() throws Exception {
+    Connection exporter = beginTransaction("SELECT 1");
+    exporter.commit();
+    for (int attemptIndex = 0; attemptIndex < 2; attemptIndex++) {
+      Queries.execute(exporter, "SELECT pg_current_wal_lsn()");
+      execute("INSERT INTO t VALUES (" + attemptIndex + ")");
+      assertThat(query(exporter, "SELECT id FROM t")).hasSize(attemptIndex);
+      assertFails(
+          () -> {
+            Queries.execute(exporter, "INSERT INTO t VALUES (-1)");
+            exporter.commit();
+          },
+          "40001");
+      exporter.rollback();
+    }
+  }
+
+  @Test
   void confirmationNeitherMovesBackNorPassesWhatWasSent() throws Exception {
     FeedClient feed = publishAndStream();
     execute("INSERT INTO t VALUES (1)");

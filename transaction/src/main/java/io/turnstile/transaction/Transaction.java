@@ -112,7 +112,7 @@ public interface Transaction
 
   /**
    * Returns whether {@link #retainSnapshot} was called, and no write or lock needs a later
-   * snapshot. {@link #hasChangedReads} is then false.
+   * snapshot. {@link #hasChangedReads} is then false, and no implicit lock is taken.
    */
   boolean isSnapshotRetained();
 

@@ -2,10 +2,13 @@ package io.turnstile.changefeed.protocol;
 
 import io.turnstile.changefeed.decoding.ChangeListener;
 import io.turnstile.sql.catalog.Publication;
+import io.turnstile.sql.replication.CountedTable;
 import io.turnstile.sql.replication.PublicationEvent;
 import io.turnstile.sql.replication.PublishedTable;
 import io.turnstile.sql.replication.RowChange;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,7 @@ final class PublicationSearch implements ChangeListener {
   private @Nullable State state;
   private long position;
   private long creationPosition;
+  private boolean hasSeenName;
   private boolean hasSeenFormerName;
   private Set<Long> initialRelationIds = Set.of();
 
@@ -65,10 +69,17 @@ final class PublicationSearch implements ChangeListener {
   @Override
   public void acceptChange(PublishedTable table, RowChange change, long lsn) {
     for (Publication publication : table.publications()) {
-      if (state == null && publication.name().equals(name)) {
-        state = State.NAMED;
-      }
-      hasSeenFormerName |= isLatest(publication.id());
+      boolean hasName = publication.name().equals(name);
+      hasSeenName |= hasName;
+      hasSeenFormerName |= !hasName && isLatest(publication.id());
+    }
+  }
+
+  /** An inferred event follows all changes of its transaction, also those that it has named. */
+  @Override
+  public void commitTransaction(long commitPosition, Supplier<List<CountedTable>> changedTables) {
+    if (state == null && hasSeenName) {
+      state = State.NAMED;
     }
   }
 

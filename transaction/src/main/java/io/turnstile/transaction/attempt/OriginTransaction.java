@@ -322,7 +322,7 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public CompletableFuture<Void> lockLostAccesses() {
-    return freshness instanceof Freshness.Fixed
+    return freshness instanceof Freshness.Fixed || isSnapshotRetained()
         ? DONE
         : runWhileActive(() -> locks.lockLostAccesses(statementId));
   }
@@ -339,11 +339,14 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public boolean hasHotRows() {
-    return attempt.contention().hasHotRows(statementId);
+    return !isSnapshotRetained() && attempt.contention().hasHotRows(statementId);
   }
 
   @Override
   public CompletableFuture<Boolean> lockHotRows(Savepoint statementStart) {
+    if (isSnapshotRetained()) {
+      return CompletableFuture.completedFuture(true);
+    }
     return runWhileActive(
         () -> locks.lockHotRows(statementId, ((WriteSet.Savepoint) statementStart).getReadCount()));
   }
