@@ -52,7 +52,7 @@ class CatalogLookupTest {
           .forEach(database::query);
     } else if (!state.equals("as created")) {
       database.query("ALTER TABLE seat DROP CONSTRAINT \"Aa\"");
-      deleteIndex();
+      deleteIndex(database);
     }
     if (state.equals("upgraded")) {
       database.upgradeIndexes();
@@ -155,7 +155,7 @@ class CatalogLookupTest {
   }
 
   /** Deletes the keys with a negative counter ID, which earlier releases did not write. */
-  private void deleteIndex() {
+  static void deleteIndex(TestDatabase database) {
     BinaryWriter end = KeyLayout.startKey(2);
     KeyLayout.writeInteger(end, 0);
     InternalTransactions.run(

@@ -48,6 +48,7 @@ final class LoopbackNode implements AutoCloseable {
 
   final MemoryReplica replica;
   final Origin origin;
+  final MemoryBudget transactionMemory = new MemoryBudget(1L << 30);
   private final SystemEnvironment environment = new SystemEnvironment();
   private final EventLoop loop = environment.createEventLoop("loopback");
   private final Map<String, Function<byte[], CompletableFuture<byte[]>>> handlers =
@@ -91,7 +92,7 @@ final class LoopbackNode implements AutoCloseable {
             _ -> {},
             _ -> {},
             TransactionLimits.DEFAULT,
-            new MemoryBudget(1L << 30));
+            transactionMemory);
     CompletableFuture.runAsync(() -> sequencer.start(1), loop).join();
     startTerm(1, 0);
     origin.start(

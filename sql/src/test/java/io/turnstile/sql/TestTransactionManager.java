@@ -189,6 +189,12 @@ public final class TestTransactionManager implements TransactionManager, AutoClo
     return node.origin.getStatistics().lockRequestCount.sum();
   }
 
+  /** Leaves {@code limitBytes} for the reads and writes of all transactions. Call it once. */
+  void limitTransactionMemory(long limitBytes) {
+    long excessBytes = node.transactionMemory.getLimitBytes() - limitBytes;
+    assertThat(node.transactionMemory.tryReserve(excessBytes)).isTrue();
+  }
+
   public long countStoredKeys() {
     return node.replica.countKeys();
   }

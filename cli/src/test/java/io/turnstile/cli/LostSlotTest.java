@@ -1,0 +1,90 @@
+package io.turnstile.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.turnstile.server.ClusterStatus;
+import io.turnstile.testing.KnownIssue;
+import io.turnstile.workload.Queries;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** A forced recovery has discarded commits that the consumer of a slot had received. */
+@Execution(ExecutionMode.CONCURRENT)
+final class LostSlotTest {
+  private static final String CREATE_SLOT =
+      "SELECT pg_create_logical_replication_slot('orders_feed', 'pgoutput')";
+
+  @RegisterExtension final TestCluster testCluster = new TestCluster();
+  private LocalCluster cluster;
+  private LocalNode survivor;
+  private long consumerLsn;
+
+  @BeforeEach
+  void discardReceivedCommits() throws Exception {
+    cluster = testCluster.create(2, 2);
+    LocalNode voter = cluster.addNodes(1, LocalCluster.NodeOptions.NONE).getFirst();
+    survivor =
+        cluster
+            .addNodes(1, new LocalCluster.NodeOptions(List.of("--never-vote"), List.of()))
+            .getFirst();
+    cluster.waitUntilServing(cluster.getNodes(), TestCluster.TIMEOUT);
+    try (Connection connection = testCluster.connect(survivor)) {
+      Queries.execute(connection, "CREATE TABLE t (id serial PRIMARY KEY)");
+      Queries.execute(connection, "CREATE PUBLICATION p FOR TABLE t");
+      Queries.execute(connection, CREATE_SLOT);
+      assertThat(PublisherTest.query(connection, "SELECT FROM pg_replication_slots")).hasSize(1);
+    }
+    survivor.stop();
+    try (Connection connection = testCluster.connect(voter);
+        var feed = new FeedClient(cluster.getJdbcUrl(voter))) {
+      feed.startStream("orders_feed", "p", 0);
+      for (int index = 0; index < 50; index++) {
+        Queries.execute(connection, "INSERT INTO t DEFAULT VALUES");
+        consumerLsn = feed.readTransaction().getLast().lsn();
+      }
+    }
+    voter.kill();
+    cluster.startNode(survivor, LocalCluster.NodeOptions.NONE);
+    testCluster.recoverCluster();
+    cluster.waitUntilServing(List.of(survivor), TestCluster.TIMEOUT);
+  }
+
+  @Test
+  void problemsOfTheClusterNameALostSlot() throws Exception {
+    try (Connection connection = testCluster.connect(survivor)) {
+      assertThat(PublisherTest.query(connection, "SELECT wal_status FROM pg_replication_slots"))
+          .containsExactly("lost");
+    }
+    List<String> problems =
+        cluster
+            .getClient()
+            .get(survivor.getHttpAddress(), "/cluster", ClusterStatus.class)
+            .problems();
+    KnownIssue.expectFailure(
+        () -> assertThat(problems).anyMatch(problem -> problem.contains("slot")));
+  }
+
+  /** The consumer omits the new initial copy, so it would skip the rows before its LSN. */
+  @Test
+  void newSlotRefusesTheLsnOfADiscardedCommitThatTheLogHasPassed() throws Exception {
+    try (Connection connection = testCluster.connect(survivor);
+        var feed = new FeedClient(cluster.getJdbcUrl(survivor))) {
+      Queries.execute(connection, "SELECT pg_drop_replication_slot('orders_feed')");
+      Queries.execute(connection, CREATE_SLOT);
+      do {
+        Queries.execute(connection, "INSERT INTO t DEFAULT VALUES");
+      } while (FeedClient.readCurrentLsn(connection) <= consumerLsn);
+      SQLException refusal =
+          catchThrowableOfType(
+              SQLException.class, () -> feed.startStream("orders_feed", "p", consumerLsn));
+      KnownIssue.expectFailure(() -> assertThat((Throwable) refusal).isNotNull());
+    }
+  }
+}
