@@ -19,7 +19,7 @@ A joiner that waits for disk space, a source or `--max-copy-rate` takes no admis
 
 ## Rival designs
 
-Five nodes and twenty joiners on six cores, without the privilege, at 80% of the peak for 150 s. **These are single runs on a machine whose other cores were overloaded.** The peak
+Five nodes and twenty joiners on six cores, without the privilege, at 80% of the peak for 150 s. **These ran on a machine whose other cores were overloaded.** The peak
 varied from 2,700 to 9,600 txn/s between the runs, so only the pattern counts.
 
 | Design | Peak, txn/s | Longest backlog | Ready during the sale | Timeouts |
@@ -27,11 +27,14 @@ varied from 2,700 to 9,600 txn/s between the runs, so only the pattern counts.
 | 0.4.0, in an earlier run | 9,200 | 30 s | | Within 40 s |
 | Affinity alone | 9,600 | 13.9 s | 0 | 0 |
 | Admission alone | 2,700, while the host withheld 1.8 cores | 6.0 s | 20 | 0 |
-| Both | 6,300; 5,500 | 4.4; 9.9 s | 8; 6 | 0 |
-| Both, with the privilege | 5,400 | 3.2 s | 0 | 0 |
+| Both, four runs | 6,300; 5,500; 4,600; 5,700 | 4.4; 9.9; **25.9**; 6.0 s | 8; 6; 3; 5 | 0 |
+| Both, with the privilege, two runs | 5,400; about 4,500 | 3.2 s; none at the end | 0; 0 | 0 |
 
 With affinity alone, twenty tails fill the shared core and nobody finishes. Admission alone looks best, but its rate came from a peak that the host had depressed. It left no idle
 time at that low rate, and nothing in it bounds the replicas that have joined. I kept both. The remaining joiners were always ready within 41 s of the sale's end.
+
+**The third run with both failed:** its backlog was still 25.6 s at the end, near the timeout. The machine's load average was near 380, and that run recorded no CPU times, so its cause is not
+proven. In the fourth, the joiners held exactly their floor of one core whenever the backlog grew. That floor is 17% of six cores, so a sale at 80% has almost no margin if the machine slows.
 
 ## On a quiet machine
 
