@@ -43,6 +43,7 @@ the transfer, the applier and consensus were rewritten, at least three of the se
 | `MARK_WITHOUT_ENTRY`, `MARK_WITHOUT_VOTE`, `MARK_WITHOUT_OPEN_GATE`, `GATED_VOTER_IS_CURRENT`, `REUSABLE_STOP_TOKEN`, `NO_STOP_FILE` | `VoterMarkSimulationTest` |
 | `READ_INDEX_OF_RUNNING_ROUND`, `READ_INDEX_OF_SLOWEST_FOLLOWER` | `ReadIndexTreeTest` |
 | `ORIGIN_COUNTS_OTHER_TERM` | About one simulator seed in a thousand; `CommitPathTest` tests the rule directly |
+| `REQUEST_AFTER_RELEASE` | `InterruptionTest`. Since a table lock is one request, none of 600 simulator seeds has its trigger. |
 | The others | The simulator, below |
 
 These are the numbers of failing seeds in `bin/simulate 0 2500 DEFECT`. Any change to the product shifts them.
@@ -50,7 +51,7 @@ These are the numbers of failing seeds in `bin/simulate 0 2500 DEFECT`. Any chan
 | Violated | Defects |
 |---|---|
 | Raft's safety properties | `NO_RECOVERY_GATE` 101, `NO_FSYNC` 39, `NO_VOTE_PERSISTENCE` 30, `CONCURRENT_VOTER_CHANGES` 22, `EARLIER_TERM_COMMIT` 4 |
-| `release`, or a wait behind a leaked lock | `REQUEST_AFTER_RELEASE` 32, `UNREPEATED_RELEASE` 6 |
+| `release`, or a wait behind a leaked lock | `NO_RELEASE_AFTER_CANCELLATION` 28 of the first 100, `UNREPEATED_RELEASE` 6 |
 | `progress` | `REPEATED_TERM_RAISE` 26, `UNCOUNTED_PREDECESSOR` 20, `NO_SUFFIX_FETCH` 16, `VOTE_WITH_FAULTY_DISK` 13, `NO_LEADER_PROBES` 11, `VOTE_IN_NEW_FILE` 6, `ADDRESS_CHECK_BY_HOLDERS_ONLY` 6, and [rarer ones](faulty-minority.md#each-fix-removed) |
 
 ## Bounds of the models

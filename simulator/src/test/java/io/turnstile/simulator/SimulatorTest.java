@@ -162,7 +162,7 @@ class SimulatorTest {
   }
 
   @Test
-  @WithDefect(Defect.REQUEST_AFTER_RELEASE)
+  @WithDefect(Defect.NO_RELEASE_AFTER_CANCELLATION)
   void detectsALockWithoutAHolder() {
     checkThatASeedViolates("release", "progress", "liveness");
   }

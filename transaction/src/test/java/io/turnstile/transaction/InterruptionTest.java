@@ -3,15 +3,19 @@ package io.turnstile.transaction;
 import static io.turnstile.transaction.TestKeys.createKey;
 import static io.turnstile.transaction.TestKeys.encodeValue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.log.LogPosition;
 import io.turnstile.testing.Simulation;
+import io.turnstile.testing.defect.Defect;
+import io.turnstile.testing.defect.WithDefect;
 import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +34,32 @@ final class InterruptionTest {
     transaction.close();
 
     assertNoLockRemains(cluster);
+  }
+
+  @Test
+  void retryThatIsClosedBetweenItsTwoRequestsLocksNothing() {
+    closeRetryBetweenRequests();
+
+    assertNoLockRemains(cluster);
+  }
+
+  @Test
+  @WithDefect(Defect.REQUEST_AFTER_RELEASE)
+  void detectsARequestAfterTheRelease() {
+    closeRetryBetweenRequests();
+
+    assertThatThrownBy(() -> assertNoLockRemains(cluster)).isInstanceOf(AssertionError.class);
+  }
+
+  /** The retry of a large transaction locks its relations, and then what it has read. */
+  private void closeRetryBetweenRequests() {
+    ClientHistory history =
+        cluster.createStarvingClient(
+            loser ->
+                IntStream.range(0, 2000).forEach(i -> loser.put(createKey(1, i), encodeValue(i))));
+    Transaction retry = cluster.beginStrict(1, history);
+    var _ = retry.lockLostAccesses();
+    retry.close();
   }
 
   @Test

@@ -42,6 +42,8 @@ public enum Defect {
 
   /** A transaction that has ended can still request locks. */
   REQUEST_AFTER_RELEASE,
+  /** A transaction whose lock wait was canceled sends no release. */
+  NO_RELEASE_AFTER_CANCELLATION,
   /** The sequencer logs the commit of a transaction that has lost an explicit lock. */
   COMMIT_AFTER_LOCK_LOSS,
   /** A new session repeats a lock request, but not the release that followed it. */
@@ -254,6 +256,12 @@ public enum Defect {
                   "if (false) { if (canCommit"),
               replace("Leader", "return committedVoters;", "return requestedVoters;"));
       case REQUEST_AFTER_RELEASE -> List.of(replace("RemoteTransaction", "isReleased = true;", ""));
+      case NO_RELEASE_AFTER_CANCELLATION ->
+          List.of(
+              insertAfter(
+                  "RemoteTransaction",
+                  "isReleased = true;",
+                  "if (isLockWaitCanceled) { return; }"));
       case COMMIT_AFTER_LOCK_LOSS ->
           List.of(replace("CommitProcessor", "submission.hasLostRequiredLocks()", "false"));
       case UNREPEATED_RELEASE ->
