@@ -16,6 +16,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -528,15 +529,21 @@ final class PublisherTest {
 
   @Test
   void retryKeepsTheSnapshotWhoseLsnItHasGot() throws Exception {
-    Connection exporter = beginTransaction("SELECT 1");
-    exporter.commit();
+    execute("CREATE TABLE u (id int)");
+    // After a Parse, the retry would already be recognized at the first statement.
+    LocalCluster cluster = clients.getCluster();
+    Connection exporter =
+        DriverManager.getConnection(
+            cluster.getJdbcUrl(cluster.getNode(1)) + "&preferQueryMode=simple");
+    resources.add(exporter);
+    exporter.setAutoCommit(false);
     for (int attemptIndex = 0; attemptIndex < 2; attemptIndex++) {
       Queries.execute(exporter, "SELECT pg_current_wal_lsn()");
       execute("INSERT INTO t VALUES (" + attemptIndex + ")");
       assertThat(query(exporter, "SELECT id FROM t")).hasSize(attemptIndex);
       assertFails(
           () -> {
-            Queries.execute(exporter, "INSERT INTO t VALUES (-1)");
+            Queries.execute(exporter, "INSERT INTO u VALUES (1)");
             exporter.commit();
           },
           "40001");
