@@ -16,6 +16,7 @@
 | Who yields | Non-voters without clients, whose subscribers all are joiners | See below. |
 
 A joiner that waits for disk space, a source or `--max-copy-rate` takes no admission, and one that is killed or stopped loses it after 10 s.
+One without progress [loses it after 15 s](bugs/blocked-joiner-keeps-admission.md).
 
 ## Rival designs
 

@@ -9,6 +9,7 @@ import io.turnstile.pgwire.RequestMeter;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.server.sharing.ClientPresence;
+import io.turnstile.server.sharing.JoinActivity;
 import io.turnstile.server.sharing.ProcessorSharing;
 import io.turnstile.server.sharing.ProcessorSharing.JoinStage;
 import io.turnstile.server.sharing.ProcessorSharing.NodeState;
@@ -46,6 +47,7 @@ final class SharingService {
   private @Nullable Parts parts;
   private long transactionCount;
   private final ClientPresence clientPresence = new ClientPresence();
+  private final JoinActivity joinActivity = new JoinActivity();
 
   SharingService(Environment environment, NodeConfiguration configuration) {
     this.environment = environment;
@@ -137,7 +139,7 @@ final class SharingService {
         view.map(membership -> membership.clusterId().hashCode()).orElse(0),
         requests.hasBacklog() && status.state() == JoinStatus.State.SERVING,
         canYield,
-        findJoinStage(status));
+        updateJoinStage(node.core(), status));
   }
 
   /** Idle connections, and health checks that begin no transaction, do not count. */
@@ -151,18 +153,17 @@ final class SharingService {
         environment.getClock().getMonotonicNanos());
   }
 
-  private JoinStage findJoinStage(JoinStatus status) {
+  private JoinStage updateJoinStage(NodeCore core, JoinStatus status) {
     if (!isFirstJoin || status.phaseMillis().containsKey(JoinStatus.Phase.SERVING)) {
       return JoinStage.INACTIVE;
     }
     if (!admission.isDone()) {
       return JoinStage.AWAITING_ADMISSION;
     }
-    return switch (status.copyLimit()) {
-      case NONE, NETWORK, DISK -> JoinStage.RUNNING;
-      case MAX_COPY_RATE, SOURCE_UNAVAILABLE, DISK_SPACE, FILE_DESCRIPTORS, DISK_ERROR ->
-          JoinStage.INACTIVE;
-    };
+    return joinActivity.updateStage(
+        status,
+        core.getStore().getAppliedPosition().value(),
+        environment.getClock().getMonotonicNanos());
   }
 
   private Set<String> listAddresses(Optional<Membership> view) {
