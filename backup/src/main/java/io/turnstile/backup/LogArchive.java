@@ -433,6 +433,13 @@ public record LogArchive(Disk disk, Path directory) {
       throw BackupException.createInvalidValueError(
           "--archive", directory + " is not the output directory of 'turnstile log archive'");
     }
+    if (getPartManifest().hasLostPart() && isBeyondEnd(backup, parts)) {
+      // The loss stops the archiver, so it cannot reach a new backup until the part is given up.
+      checkCluster(backup.clusterId());
+      getPartManifest().checkLastPart();
+      getPartManifest().markLostPartsPruned(backup.position());
+      return 0;
+    }
     checkContains(backup);
     disk.deleteRecursively(directory.resolve(PRUNED_PART_NAME));
     // The last part needs the segment of its sync mark, and the earlier parts must reach back to
@@ -456,6 +463,11 @@ public record LogArchive(Disk disk, Path directory) {
     }
     getPartManifest().markLostPartsPruned(backup.position());
     return segmentCount;
+  }
+
+  private static boolean isBeyondEnd(Cursor backup, List<LogInspector> parts) {
+    return !parts.isEmpty()
+        && parts.getLast().findSyncMark().filter(backup.position()::isAfter).isPresent();
   }
 
   /** Throws if {@code part} is damaged, unless its history ends before that of {@code backup}. */

@@ -77,6 +77,15 @@ record PartManifest(Disk disk, Path directory) {
     }
   }
 
+  boolean hasLostPart() {
+    return listParts().stream()
+        .map(this::inspectPart)
+        .anyMatch(
+            part ->
+                part.findFirstSegmentStart().isEmpty()
+                    && part.findPrunedPosition().isBefore(LogPosition.MAX));
+  }
+
   /** Records that the parts which have vanished before {@code position} are given up. */
   void markLostPartsPruned(LogPosition position) {
     for (Part part : listParts()) {

@@ -378,6 +378,26 @@ final class ArchiveWriterTest {
   }
 
   @Test
+  void backupBeyondTheEndOfAStoppedArchiveGivesUpItsLostPart() {
+    StubMember survivor = addMember(original);
+    archiveOnce(original);
+    survivor.batches = recovered.subList(0, 15);
+    archiveOnce(survivor.batches);
+    var archive = new LogArchive(new SystemDisk(), directory);
+    Cursor backup = recovered.getLast().getEndCursor();
+    assertThatThrownBy(() -> archive.deleteBefore(backup))
+        .hasMessageContaining("does not continue");
+    new SystemDisk().deleteRecursively(directory.resolve("log-000001"));
+    survivor.batches = recovered;
+    assertArchivingFails(recovered, Kind.MISMATCH, "is missing");
+
+    assertThat(archive.deleteBefore(backup)).isZero();
+
+    archiveOnce(recovered);
+    archive.checkContains(backup);
+  }
+
+  @Test
   void dumpFailsWithoutTheFirstPartUntilItIsPruned() {
     StubMember survivor = addMember(original);
     archiveOnce(original);

@@ -171,6 +171,41 @@ final class JoinLivenessTest {
     assertServes();
   }
 
+  @Test
+  void logThatAnArchiveNeedsIsKeptWhileASilentPeerMayContinueIt() {
+    startCluster(1, /* keepsLog= */ false);
+    cluster.addNonVoters(1, 0);
+    replica = cluster.getNodes().getLast();
+    replica.markFaulted();
+    waitUntil(replica::isServing);
+    simulation.runFor(Duration.ofSeconds(11));
+    replica.getCore().getChangeLog().sync();
+    Cursor logEnd = getLog(replica).getLastBounds().end();
+    replica.killProcess();
+    getLog(peer).createPin(logEnd.position().plus(-50));
+    waitUntil(
+        () ->
+            getLog(voter).getLastBounds().start().position().isAfter(logEnd.position().plus(100)));
+    getLog(voter).createPin(getLog(voter).getLastBounds().start().position());
+    peer.getProcess().setPaused(true);
+    simulation.runFor(Duration.ofSeconds(20));
+    replica.startProcess();
+    waitUntil(replica::isStarted);
+    getLog(replica).createPin(LogPosition.ZERO);
+    replica
+        .getCore()
+        .getLifecycle()
+        .setUnarchivedLogCheck(_ -> CompletableFuture.completedFuture(true));
+
+    simulation.runFor(Duration.ofSeconds(40));
+    assertThat(getStatus().lastRestartReason()).contains(Cause.PURGED_LOG.restartReason);
+    assertThat(hasPurged(replica, logEnd)).isFalse();
+
+    peer.getProcess().setPaused(false);
+    assertServes();
+    assertThat(hasPurged(replica, logEnd)).isFalse();
+  }
+
   /** The live log takes three quarters of the free space, and the download is complete. */
   private void startCopyBesidePausedLog(boolean hasUnarchivedLog) {
     startCluster(1, /* keepsLog= */ false);

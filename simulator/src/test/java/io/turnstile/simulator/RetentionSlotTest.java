@@ -249,6 +249,9 @@ final class RetentionSlotTest {
 
     assertThat(getLogStart(node)).isLessThanOrEqualTo(recoveryPosition);
     assertThat(monitor.getLagMillis()).isPositive();
+    // The removal of a lost node compares this position with the survivors' logs.
+    assertThat(monitor.getRetainedLog().archivePositions().values())
+        .containsExactly(recoveryPosition.value());
     Membership view = changeSlot(new SlotChange.Advance(NAME, OWNER_EPOCH, getCursor()));
     assertThat(RetentionSlot.findSlot(view.slots(), NAME).orElseThrow().cursor().isInDoubt(view))
         .isTrue();

@@ -8,6 +8,7 @@ import io.turnstile.join.copy.ShardTransfers;
 import io.turnstile.log.CommitPoint;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
 import io.turnstile.log.Terms;
 import io.turnstile.membership.JoinDependencies;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,11 +63,15 @@ public final class GenerationReplacer {
    *
    * @param lastPosition the end of the live log at the loss, including uncommitted entries
    * @param recoveryCount the view's at the loss
+   * @param hadSilentPeer whether a member that was down may continue the log
    */
-  private record LostTail(Tail.Loss loss, LogPosition lastPosition, long recoveryCount) {}
+  private record LostTail(
+      Tail.Loss loss, LogPosition lastPosition, long recoveryCount, boolean hadSilentPeer) {}
 
   private static final Logger logger = LoggerFactory.getLogger(GenerationReplacer.class);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+  private static final Duration SILENT_PEER_INTERVAL = Duration.ofSeconds(5);
 
   /** After this many checks in which the build has not advanced, it counts as stalled. */
   private static final int MAX_STALLED_CHECK_COUNT = 10;
@@ -144,7 +150,7 @@ public final class GenerationReplacer {
             peerShards,
             this::fetchLeaderPoint,
             observer::onPhaseChanged,
-            this::installSuccessor);
+            this::installUnlessLogIsNeeded);
     mayHaveSuccessor = host.getFiles().hasSuccessor();
     initialLogEnd = node.changeLog().getState().last().position();
     loop.scheduleRepeatedly(CHECK_INTERVAL, this::checkLiveGeneration);
@@ -161,7 +167,11 @@ public final class GenerationReplacer {
     catchUpTarget = null;
     boolean wasRequired = isReplacementRequired();
     lostTail =
-        new LostTail(loss, node.changeLog().getState().last().position(), getRecoveryCount());
+        new LostTail(
+            loss,
+            node.changeLog().getState().last().position(),
+            getRecoveryCount(),
+            hasSilentPeer());
     if (!wasRequired) {
       requireReplacement(loss.reason());
     }
@@ -306,6 +316,55 @@ public final class GenerationReplacer {
             successor,
             transfers);
     return builder;
+  }
+
+  /**
+   * Keeps the only log that continues an archive or a feed, until every member has answered that it
+   * cannot continue that log. A voter does not wait if the cluster cannot commit without it.
+   */
+  private void installUnlessLogIsNeeded() {
+    if (lostTail == null
+        || lostTail.loss().hasDiverged()
+        || !(lostTail.hadSilentPeer() || hasSilentPeer())
+        || !haveOtherVotersQuorum()) {
+      installSuccessor();
+      return;
+    }
+    steps.runStep(
+        "check whether an archive or a feed needs the log",
+        observer::hasUnarchivedLog,
+        hasUnarchivedLog -> {
+          if (!hasUnarchivedLog) {
+            installSuccessor();
+            return;
+          }
+          logger.warn(
+              "Keeping the log, which an archive or a feed has not read, because a member that is down may continue it. Start that member, run the slot's reader, or drop the slot");
+          if (!isTailRunning) {
+            startTail();
+          }
+          steps.runStepAfter(
+              SILENT_PEER_INTERVAL, Optional.ofNullable(builder).orElseThrow()::start);
+        });
+  }
+
+  private Stream<Member> listPeers() {
+    return node.membershipView().getMembership().stream()
+        .flatMap(view -> view.members().stream())
+        .filter(member -> member.nodeId() != progress.getNodeId());
+  }
+
+  private boolean hasSilentPeer() {
+    return listPeers().anyMatch(member -> member.liveness() == Member.Liveness.DOWN);
+  }
+
+  private boolean haveOtherVotersQuorum() {
+    long voterCount =
+        node.membershipView().getMembership().orElseThrow().members().stream()
+            .filter(Member::isVoter)
+            .count();
+    return 2 * listPeers().filter(member -> member.isVoter() && member.isLive()).count()
+        > voterCount;
   }
 
   private void installSuccessor() {

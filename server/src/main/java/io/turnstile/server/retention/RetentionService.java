@@ -134,11 +134,23 @@ public final class RetentionService {
    * Returns the position after which an archive at {@code cursor} may need this node's log. A
    * forced recovery reuses positions, and can do so from the log's end at any moment.
    */
-  public LogPosition getUnreadPosition(SlotCursor cursor) {
+  private LogPosition getPinPosition(SlotCursor cursor) {
     CommitPoint point = changeLog.getCommitPoint();
     return cursor.recoveryCount() < Terms.getRecoveryCount(point.term())
         ? LogPosition.ZERO
         : LogPosition.min(cursor.position(), point.cursor().position());
+  }
+
+  /** Returns the position after which the reader at {@code cursor} lacks the current history. */
+  public LogPosition getUnreadPosition(SlotCursor cursor) {
+    return membershipView.getMembership().stream()
+        .flatMap(view -> view.history().entries().stream())
+        .filter(
+            entry ->
+                entry.isRecovery() && Terms.getRecoveryCount(entry.term()) > cursor.recoveryCount())
+        .map(recovery -> LogPosition.min(recovery.position(), cursor.position()))
+        .reduce(LogPosition::min)
+        .orElseGet(() -> getPinPosition(cursor));
   }
 
   /**
@@ -178,7 +190,7 @@ public final class RetentionService {
                         slot ->
                             slot.isForMember() || changeLog.getBounds().isEmpty()
                                 ? slot.cursor().position()
-                                : getUnreadPosition(slot.cursor()))
+                                : getPinPosition(slot.cursor()))
                     .reduce(LogPosition.MAX, LogPosition::min)));
   }
 }
