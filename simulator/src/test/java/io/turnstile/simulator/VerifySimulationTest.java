@@ -258,6 +258,27 @@ final class VerifySimulationTest {
     waitUntil(() -> readEverywhere(createKey(1)).stream().allMatch(RIGHT::equals));
   }
 
+  @Test
+  void comparedCopyOfADirectoryInheritsNoLaterDoubtAboutTheOriginal() {
+    commitValue(createKey(1), RIGHT_VALUE);
+    SimulatedNode original = nodes.getLast();
+    int formerNodeId = original.getHeldNodeId();
+    original.killProcess();
+    cluster.addCopy(original, /* isMemoryClone= */ false);
+    SimulatedNode copy = cluster.getNodes().getLast();
+    copy.markFaulted();
+    waitUntil(copy::isServing);
+    nodes = List.of(nodes.getFirst(), nodes.get(1), copy);
+    startService(copy);
+    runVerify(Optional.empty());
+
+    // A verification of its own would also end the doubt.
+    copy.getProcess().setTaskDelay("verify", Duration.ofSeconds(30));
+    commitMutation(Disputes.NONE.withUncomparedNodeIds(List.of(formerNodeId)).toMutation());
+
+    assertThat(readEverywhere(createKey(1))).containsOnly(RIGHT);
+  }
+
   private boolean canOpenSnapshot(SimulatedNode source) {
     SimulatedNode client = nodes.getFirst();
     return simulation.await(

@@ -28,8 +28,8 @@ final class DiscoveryProtocol {
    *     cluster through a copy's stored view
    * @param callingNodeIds the members whose pings the process receives now
    * @param hasPingTimeoutElapsed whether it has run long enough for that list to be complete
-   * @param seedProcessIds the processes that it has found at its {@code --join} addresses while it
-   *     waits, whether or not it is a candidate
+   * @param candidateProcessIds the candidates that it has found at its {@code --join} addresses
+   *     while it waits, in the order in which it has found them
    */
   record Description(
       long processId,
@@ -40,7 +40,7 @@ final class DiscoveryProtocol {
       Optional<NodeIdAssignment> assignment,
       List<Integer> callingNodeIds,
       boolean hasPingTimeoutElapsed,
-      List<Long> seedProcessIds) {}
+      List<Long> candidateProcessIds) {}
 
   /**
    * The process may create a cluster.

@@ -88,11 +88,45 @@ final class DiscoveryResult {
     return seeds.stream().allMatch(this::isOwnProcess);
   }
 
-  /** Returns whether this process is among its own seeds, or among those of one of its seeds. */
+  /**
+   * Returns whether this process is among its own seeds, or else among those of one of its seeds.
+   * In the second case no seed may have found a candidate before it that this process cannot see.
+   */
   boolean isNamedAsSeed() {
+    List<List<Long>> candidateLists =
+        listSeedPeers().stream()
+            .map(seed -> seed.description().candidateProcessIds())
+            .filter(candidates -> candidates.contains(processId))
+            .toList();
+    List<Long> seedProcessIds = listSeedProcessIds();
     return seeds.stream().anyMatch(this::isOwnProcess)
-        || listSeedPeers().stream()
-            .anyMatch(seed -> seed.description().seedProcessIds().contains(processId));
+        || (!candidateLists.isEmpty()
+            && candidateLists.stream()
+                .allMatch(
+                    candidates ->
+                        seedProcessIds.containsAll(
+                            candidates.subList(0, candidates.indexOf(processId)))));
+  }
+
+  List<Long> listSeedProcessIds() {
+    return listSeedPeers().stream().map(seed -> seed.description().processId()).toList();
+  }
+
+  /** Appends to the candidates of earlier rounds. One of those stays while it may be silent. */
+  List<Long> listCandidateProcessIds(List<Long> earlierProcessIds) {
+    List<Long> current =
+        listSeedPeers().stream()
+            .map(Peer::description)
+            .filter(seed -> seed.candidacy().isPresent())
+            .map(Description::processId)
+            .toList();
+    boolean haveAllAnswered =
+        listSeedResults().stream().allMatch(Result.Answered.class::isInstance);
+    return Stream.concat(
+            earlierProcessIds.stream().filter(id -> !haveAllAnswered || current.contains(id)),
+            current.stream())
+        .distinct()
+        .toList();
   }
 
   boolean isOwnProcess(Address address) {

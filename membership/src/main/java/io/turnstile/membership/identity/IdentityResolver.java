@@ -86,6 +86,7 @@ public final class IdentityResolver {
   private Optional<Membership> knownView;
   private Optional<PeerList> peerList = Optional.empty();
   private List<Long> seedProcessIds = List.of();
+  private List<Long> candidateProcessIds = List.of();
   private Optional<String> formerCluster = Optional.of(StartPolicy.AWAITING_PING);
   private String waitReason = "";
 
@@ -330,7 +331,7 @@ public final class IdentityResolver {
         assignment,
         identity.map(Identity::clusterId).map(liveness::listCallingNodeIds).orElse(List.of()),
         hasPingTimeoutElapsed,
-        seedProcessIds);
+        candidateProcessIds);
   }
 
   private StartPolicy createPolicy() {
@@ -402,10 +403,10 @@ public final class IdentityResolver {
     formerCluster = policy.describeFormerCluster(discovered);
     // A candidate that is about to create the cluster names no seed, so that no other precedes it.
     seedProcessIds =
+        decision instanceof Decision.Wait ? discovered.listSeedProcessIds() : List.of();
+    candidateProcessIds =
         decision instanceof Decision.Wait
-            ? discovered.listSeedPeers().stream()
-                .map(seed -> seed.description().processId())
-                .toList()
+            ? discovered.listCandidateProcessIds(candidateProcessIds)
             : List.of();
     switch (decision) {
       case Decision.Wait(String reason) -> {

@@ -245,7 +245,7 @@ record StartPolicy(
         : Optional.of(
             "neither this node's --join nor that of a node in it names this node, "
                 + ownAddress
-                + ". Give --bootstrap to a node that --join names, or add this node to --join on all nodes");
+                + ", before every other node with --bootstrap. Give --bootstrap to a node that --join names, or add this node to --join on all nodes");
   }
 
   /**

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -188,56 +189,90 @@ class StartPolicyTest {
               .filter(_ -> areAllNodesCandidates || random.nextBoolean())
               .boxed()
               .toList();
-      List<List<Long>> seenProcessIds =
-          new ArrayList<>(Stream.generate(List::<Long>of).limit(nodeCount).toList());
-      List<Integer> creators = new ArrayList<>();
-      for (int step = 0; step < 200; step++) {
-        int host = random.nextInt(nodeCount);
-        List<Integer> seeds =
-            list.stream().filter(other -> other != host || !omitsOwnAddress).toList();
-        var discovered =
-            new DiscoveryResult(
-                host, seeds.stream().map(StartPolicyTest::getAddress).toList(), List.of());
-        for (int other : Stream.concat(Stream.of(host), seeds.stream()).toList()) {
-          var candidacy = new Candidacy(getAddress(other), seenProcessIds.get(other));
-          discovered.setResult(
-              getAddress(other),
-              createAnswer(
-                  new Description(
-                      other,
-                      Optional.empty(),
-                      HistoryPosition.ZERO,
-                      Optional.empty(),
-                      Optional.of(candidacy).filter(_ -> candidates.contains(other)),
-                      Optional.empty(),
-                      List.of(),
-                      true,
-                      seenProcessIds.get(other)),
-                  new CallbackResult.Answered(host)));
-        }
-        var policy =
-            new StartPolicy(
-                getAddress(host),
-                new TestMachine(""),
-                Optional.empty(),
-                candidates.contains(host),
-                Optional.empty(),
-                Optional.empty(),
-                createLog(false),
-                false,
-                Optional.empty(),
-                true);
-        if (policy.decideStart(discovered) instanceof Decision.CreateCluster
-            && !creators.contains(host)) {
-          creators.add(host);
-        }
-        seenProcessIds.set(host, seeds.stream().map(Integer::longValue).toList());
-      }
+      List<Integer> creators =
+          listCreators(
+              random,
+              nodeCount,
+              candidates,
+              host -> list.stream().filter(other -> other != host || !omitsOwnAddress).toList());
       assertThat(creators)
           .as("seed=%d", seed)
           .hasSize(candidates.stream().anyMatch(list::contains) ? 1 : 0)
           .isSubsetOf(list);
     }
+  }
+
+  /** Two zones list each other, and only the nodes of one are candidates. */
+  @Test
+  void candidatesThatOnlyTheirSeedsNameCreateOneCluster() {
+    for (int seed = 0; seed < 100; seed++) {
+      var random = new Random(seed);
+      List<Integer> candidates = IntStream.range(0, 1 + random.nextInt(3)).boxed().toList();
+      int nodeCount = candidates.size() + 1 + random.nextInt(3);
+      List<Integer> others = IntStream.range(candidates.size(), nodeCount).boxed().toList();
+      assertThat(
+              listCreators(
+                  random,
+                  nodeCount,
+                  candidates,
+                  host -> candidates.contains(host) ? others : candidates))
+          .as("seed=%d", seed)
+          .hasSize(1);
+    }
+  }
+
+  private static List<Integer> listCreators(
+      Random random,
+      int nodeCount,
+      List<Integer> candidates,
+      IntFunction<List<Integer>> listSeeds) {
+    List<List<Long>> seenProcessIds =
+        new ArrayList<>(Stream.generate(List::<Long>of).limit(nodeCount).toList());
+    List<List<Long>> seenCandidateIds = new ArrayList<>(seenProcessIds);
+    List<Integer> creators = new ArrayList<>();
+    for (int step = 0; step < 200; step++) {
+      int host = random.nextInt(nodeCount);
+      List<Integer> seeds = listSeeds.apply(host);
+      var discovered =
+          new DiscoveryResult(
+              host, seeds.stream().map(StartPolicyTest::getAddress).toList(), List.of());
+      for (int other : Stream.concat(Stream.of(host), seeds.stream()).toList()) {
+        var candidacy = new Candidacy(getAddress(other), seenProcessIds.get(other));
+        discovered.setResult(
+            getAddress(other),
+            createAnswer(
+                new Description(
+                    other,
+                    Optional.empty(),
+                    HistoryPosition.ZERO,
+                    Optional.empty(),
+                    Optional.of(candidacy).filter(_ -> candidates.contains(other)),
+                    Optional.empty(),
+                    List.of(),
+                    true,
+                    seenCandidateIds.get(other)),
+                new CallbackResult.Answered(host)));
+      }
+      var policy =
+          new StartPolicy(
+              getAddress(host),
+              new TestMachine(""),
+              Optional.empty(),
+              candidates.contains(host),
+              Optional.empty(),
+              Optional.empty(),
+              createLog(false),
+              false,
+              Optional.empty(),
+              true);
+      if (policy.decideStart(discovered) instanceof Decision.CreateCluster
+          && !creators.contains(host)) {
+        creators.add(host);
+      }
+      seenCandidateIds.set(host, discovered.listCandidateProcessIds(seenCandidateIds.get(host)));
+      seenProcessIds.set(host, seeds.stream().map(Integer::longValue).toList());
+    }
+    return creators;
   }
 
   @Test

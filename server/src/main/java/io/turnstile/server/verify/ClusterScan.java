@@ -94,6 +94,24 @@ final class ClusterScan {
         .thenRun(() -> {});
   }
 
+  /** A node that does not answer keeps its former IDs, and at worst verifies again. */
+  CompletableFuture<Void> clearFormerIds(List<Integer> nodeIds) {
+    return Futures.collectAll(
+            listReplicas().stream()
+                .filter(replica -> nodeIds.contains(replica.nodeId()))
+                .map(
+                    replica ->
+                        network
+                            .call(
+                                replica.address(),
+                                VerifyProtocol.CLEAR_FORMER_IDS,
+                                new RpcMethod.Empty(),
+                                RESPONSE_TIMEOUT)
+                            .exceptionally(_ -> new RpcMethod.Empty()))
+                .toList())
+        .thenRun(() -> {});
+  }
+
   /** Releases the members' snapshots. The calls that need none keep working. */
   void closeSessions() {
     isClosed = true;

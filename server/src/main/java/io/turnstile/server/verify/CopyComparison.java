@@ -51,10 +51,10 @@ final class CopyComparison {
   private final List<Integer> memberNodeIds;
 
   /**
-   * A removed node stays listed as uncompared, because its directory can return under a new ID.
-   * Cluster version 1 would raise the alert for it without end.
+   * From cluster version 2, a removed node stays listed as uncompared, because its directory can
+   * return under a new ID. Cluster version 1 would raise the alert for it without end.
    */
-  private final boolean keepsRemovedNodes;
+  private final boolean isSecondVersion;
 
   private final KeyRangeSet earlierKeys;
 
@@ -90,8 +90,8 @@ final class CopyComparison {
       boolean isLimitedToDisputes,
       Optional<RemoteReplica> chosenReplica,
       List<Integer> memberNodeIds,
-      boolean keepsRemovedNodes) {
-    this.keepsRemovedNodes = keepsRemovedNodes;
+      boolean isSecondVersion) {
+    this.isSecondVersion = isSecondVersion;
     this.scan = scan;
     this.isLimitedToDisputes = isLimitedToDisputes;
     this.editor = editor;
@@ -192,12 +192,13 @@ final class CopyComparison {
     Disputes disputes = editor.getDisputes();
     Stream<Integer> earlierNodeIds =
         disputes.uncomparedNodeIds().stream()
-            .filter(nodeId -> keepsRemovedNodes || memberNodeIds.contains(nodeId))
+            .filter(nodeId -> isSecondVersion || memberNodeIds.contains(nodeId))
             .filter(nodeId -> !hasCompared(nodeId));
     Stream<Integer> newNodeIds = (haveMostFailed ? answeringNodeIds : failedNodeIds).stream();
-    return editor
-        .commitDisputes(
-            disputes.withUncomparedNodeIds(Stream.concat(earlierNodeIds, newNodeIds).toList()))
+    List<Integer> uncomparedNodeIds = Stream.concat(earlierNodeIds, newNodeIds).toList();
+    // A compared copy of a directory must not inherit a new doubt about the original.
+    return scan.clearFormerIds(isSecondVersion ? comparedNodeIds : List.of())
+        .thenCompose(_ -> editor.commitDisputes(disputes.withUncomparedNodeIds(uncomparedNodeIds)))
         .thenRun(
             () -> {
               if (haveMostFailed) {

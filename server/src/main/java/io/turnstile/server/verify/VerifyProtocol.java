@@ -89,6 +89,10 @@ public final class VerifyProtocol {
   static final RpcMethod<DisputesRequest, Empty> LOAD_DISPUTES =
       RpcMethod.of("verify.loadDisputes", TrafficClass.CONTROL, DisputesRequest.class, Empty.class);
 
+  /** Tells a node that it has been compared in all keys. Sent from cluster version 2. */
+  static final RpcMethod<Empty, Empty> CLEAR_FORMER_IDS =
+      RpcMethod.of("verify.clearFormerIds", TrafficClass.CONTROL, Empty.class, Empty.class);
+
   static final RpcMethod<TargetKeys, Rewrites> REWRITE_FROM_LOG =
       RpcMethod.of("verify.rewriteFromLog", TrafficClass.BULK, TargetKeys.class, Rewrites.class);
 

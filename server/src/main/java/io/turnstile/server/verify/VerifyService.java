@@ -94,6 +94,13 @@ public final class VerifyService {
         VerifyProtocol.REWRITE_FROM_ARCHIVE,
         scanPool,
         request -> createRewriter(request.keys()).rewriteFromArchive(request));
+    network.register(
+        VerifyProtocol.CLEAR_FORMER_IDS,
+        scanPool,
+        request -> {
+          core.clearFormerNodeIds();
+          return CompletableFuture.completedFuture(request);
+        });
     network.register(VerifyProtocol.LIST_DISPUTED_KEYS, scanPool, _ -> listDisputedKeys());
   }
 
