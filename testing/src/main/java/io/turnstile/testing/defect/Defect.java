@@ -120,9 +120,9 @@ public enum Defect {
 
   private static final SourceEdit SKIP_DIGEST_COMPARISON =
       insertAfter(
-          "ReadyBarrier",
-          "findMismatchedShards(int nodeId) {",
-          "if (true) return CompletableFuture.completedFuture(List.of());");
+          "DigestComparison",
+          "createStep(int nodeId) {",
+          "if (true) return () -> CompletableFuture.completedFuture(List.of());");
 
   private static final SourceEdit ADD_FILTER_FIELD =
       insertAfter("Shard", "final class Shard {", APPLY_FILTER + " filter;");
