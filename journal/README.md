@@ -20,6 +20,7 @@ decision; [docs/](../docs/) describes the present. Entries on single bugs are in
 - [Consensus: Ratis, MicroRaft or an own core](raft-core.md)
 - [Review of the consensus core](consensus-review.md)
 - [The recovery gate](recovery-gate.md)
+- [What a gate and a `recover` must ask before they act](recovery-evidence.md)
 - [The voter mark: a restart beside a dead voter, and an only voter on another machine](voter-mark.md)
 - [Old voter sets, and what a node may take from its peers](old-voter-sets.md)
 - [Two nodes are two voters](two-voters.md)
@@ -64,6 +65,7 @@ decision; [docs/](../docs/) describes the present. Entries on single bugs are in
 - [Writers that wait for a faulty node or a long refresh](blocked-writers.md)
 - [One streaming operator for row locks](streaming-locks.md)
 - [Validating the end of a `SKIP LOCKED` result](skip-locked-phantoms.md)
+- [Every lock holder is validated, and table locks wait for row locks](lock-validation.md)
 - [A lost explicit lock fails the commit](lock-epochs.md)
 - [Advisory locks](advisory-locks.md)
 - [Fencing a sequence that an open block has repositioned](sequence-fence.md)
@@ -78,6 +80,7 @@ decision; [docs/](../docs/) describes the present. Entries on single bugs are in
 - [Zones and groups of joiners](copy-groups.md)
 - [Finishing a shard without its source](lost-source.md)
 - [Rate control on a source](copy-rate-control.md)
+- [Sharing a machine's processors with joiners](processor-sharing.md)
 - [Membership traffic with 200 joiners](membership-traffic.md)
 - [Mechanisms of the join: verdicts](join-deletions.md)
 
@@ -182,11 +185,17 @@ decision; [docs/](../docs/) describes the present. Entries on single bugs are in
 
 - [Backup as a join without membership](backup.md)
 - [Restoring to any moment](log-archive.md)
+- [An archive knows its parts](archive-manifest.md)
+- [The first position of a restored cluster](restored-positions.md)
 - [Backups and archives on object storage](object-storage.md)
 - [Row changes in the log](row-changes.md)
 - [The change feed](change-feed.md)
+- [What a publication's name denotes along the log](publication-events.md)
 - [Subscriptions, and a copy that resumes](subscriptions.md)
+- [What makes a subscribed table ready, and a source trusted](subscription-verification.md)
 - [A cutover that does not depend on the data's size](cutover.md)
+- [The cutover's state machine](cutover-state-machine.md)
+- [Equality at the moment of the switch](cutover-equality.md)
 
 ## Upgrades and formats
 

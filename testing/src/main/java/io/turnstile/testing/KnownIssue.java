@@ -3,7 +3,7 @@ package io.turnstile.testing;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.function.Executable;
 
-/** Marks the assertion that an open bug fails. docs/known-issues.md names each such test. */
+/** Marks the assertion that an open bug fails. README.md or the manual names each such test. */
 public final class KnownIssue {
   private KnownIssue() {}
 
@@ -15,6 +15,6 @@ public final class KnownIssue {
     Assertions.assertThrows(
         AssertionError.class,
         correctBehavior,
-        "If the known issue is fixed, assert directly, and remove it from docs/known-issues.md");
+        "If the known issue is fixed, assert directly, and remove it from the known issues");
   }
 }
