@@ -23,6 +23,8 @@ single snapshot is not counted.
 
 The proof is a mark in the table's catalog entry, which every writer reads already. A key beside the subscription would have added a read to
 each write of every table. `READ ONLY` itself would have needed a record of who set it, and a rollback to 0.4.0 would have left it set.
+The first version of that proof was wrong: it ignored [a second subscription that had been dropped](bugs/resumed-copy-deleted-other-subscription-rows.md).
+The mark now records that too.
 
 **Cost.** One more snapshot, and one scan on each side, during which the tail waits and the source keeps its log. It was not measured on a large
 table. Clients cannot write a table during its copy. A source that detaches partitions more often than a copy takes never finishes it.

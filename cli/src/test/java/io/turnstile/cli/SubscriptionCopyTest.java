@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.turnstile.cli.LocalCluster.NodeOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -314,6 +316,78 @@ final class SubscriptionCopyTest {
     pair.executeOnTarget(ending);
     pair.waitUntilReady();
     pair.executeOnTarget("INSERT INTO t VALUES (-1)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumedCopyKeepsTheRowsOfAFormerSubscription(boolean isRefreshed) throws Exception {
+    pair.executeOnBoth("CREATE TABLE t (id int PRIMARY KEY, k int, v text)");
+    interruptCopy();
+    applyRowOfSecondSubscription(isRefreshed);
+    assertFails(() -> pair.executeOnTarget("INSERT INTO t VALUES (-2)"), "25006");
+    pair.executeOnTarget("ALTER TABLE t DROP CONSTRAINT stop");
+    pair.executeOnTarget("ALTER SUBSCRIPTION s ENABLE");
+    pair.waitUntilReady();
+    assertThat(query(pair.target(), "SELECT min(id), count(*) FROM t")).containsExactly("-1|2001");
+    pair.executeOnTarget("INSERT INTO t VALUES (-2)");
+  }
+
+  @Test
+  void restartedKeylessCopyKeepsTheRowsOfAFormerSubscription() throws Exception {
+    pair.executeOnBoth("CREATE TABLE t (id int, k int, v text)");
+    interruptCopy();
+    applyRowOfSecondSubscription(false);
+    pair.executeOnTarget("ALTER TABLE t DROP CONSTRAINT stop");
+    pair.executeOnTarget("ALTER SUBSCRIPTION s ENABLE");
+    pair.waitUntil(
+        "the copy is decided", () -> pair.isReady() || pair.readError().startsWith("55000"));
+    assertThat(query(pair.target(), "SELECT id FROM t WHERE id < 0")).containsExactly("-1");
+  }
+
+  /**
+   * Disables {@code s}. A second subscription then applies the row with {@code id = -1}, which the
+   * publication of {@code s} omits, and is dropped.
+   *
+   * @param isRefreshed whether a refresh first removes {@code t} from the second subscription
+   */
+  private void applyRowOfSecondSubscription(boolean isRefreshed) throws Exception {
+    pair.executeOnTarget("ALTER SUBSCRIPTION s DISABLE");
+    pair.executeOnSource("CREATE DATABASE second");
+    try (Connection source =
+        DriverManager.getConnection(postgres.getJdbcUrl().replace("/postgres?", "/second?"))) {
+      var second = new SubscriptionPair(source, pair.target());
+      second.executeOnSource("CREATE TABLE t (id int); CREATE PUBLICATION p FOR TABLE t");
+      second.executeOnTarget(
+          "CREATE SUBSCRIPTION second CONNECTION '%s' PUBLICATION p WITH (copy_data = false)"
+              .formatted(postgres.getConnectionString().replace("=postgres", "=second")));
+      second.executeOnSource("INSERT INTO t VALUES (-1)");
+      second.waitUntil(
+          "the row is applied",
+          () -> !query(pair.target(), "SELECT FROM t WHERE id < 0").isEmpty());
+      if (isRefreshed) {
+        second.executeOnSource("ALTER PUBLICATION p DROP TABLE t");
+        second.executeOnTarget("ALTER SUBSCRIPTION second REFRESH PUBLICATION");
+      }
+      second.executeOnTarget("DROP SUBSCRIPTION second");
+    }
+    pair.executeOnSource("DROP DATABASE second WITH (FORCE)");
+  }
+
+  @Test
+  void copyNeedsNoPrivilegeOnTheSchemaOfTheKeyType() throws Exception {
+    pair.executeOnSource(
+        """
+        CREATE SCHEMA types; CREATE TYPE types.tier AS ENUM ('a', 'b');
+        CREATE TABLE t (tier types.tier, id int, v text, PRIMARY KEY (tier, id));
+        INSERT INTO t SELECT 'b', g, %s FROM generate_series(1, 2000) g;
+        CREATE ROLE reader LOGIN REPLICATION PASSWORD 'reader';
+        GRANT USAGE ON SCHEMA public TO reader; GRANT SELECT ON t TO reader"""
+            .formatted(VALUE));
+    pair.executeOnTarget("CREATE TABLE t (tier text, id int, v text, PRIMARY KEY (tier, id))");
+    pair.createSubscription(
+        postgres.getConnectionString().replace("user=test", "user=reader password=reader"));
+    pair.waitUntil("the copy is decided", () -> pair.isReady() || !pair.readError().isEmpty());
+    pair.assertEqualRows("SELECT tier, id FROM t");
   }
 
   /**

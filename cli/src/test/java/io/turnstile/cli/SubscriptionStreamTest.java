@@ -101,6 +101,69 @@ final class SubscriptionStreamTest {
     assertEqualAfterBarrier("t");
   }
 
+  /** The first commit of a session with an origin has the commit time 0. */
+  @Test
+  void continuesAfterACrashThatFollowsACommitWithoutATimestamp() throws Exception {
+    subscribe();
+    pair.executeOnSource("SELECT pg_replication_origin_create('loader')");
+    reconnectToSource();
+    pair.executeOnSource("SELECT pg_replication_origin_session_setup('loader')");
+    pair.executeOnSource("INSERT INTO t VALUES (2)");
+    pair.waitForBarrier();
+    pair.executeOnTarget("ALTER SUBSCRIPTION s DISABLE");
+    postgres.crashAndRestart();
+    reconnectToSource();
+    pair.executeOnSource("INSERT INTO t VALUES (3)");
+    pair.executeOnTarget("ALTER SUBSCRIPTION s ENABLE");
+    pair.waitUntil(
+        "the last row is decided",
+        () -> pair.readError().startsWith("55000") || query(pair.target(), "TABLE t").size() == 3);
+    pair.assertEqualRows("TABLE t");
+  }
+
+  /** PostgreSQL describes the root's identity, but sends the key of the partition's. */
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE u SET region = 2 WHERE id = 1", "DELETE FROM u WHERE id = 1"})
+  void appliesTheChangeOfAPartitionWithANarrowerIdentity(String change) throws Exception {
+    subscribeToPartitionedTable("");
+    pair.executeOnTarget("INSERT INTO u VALUES (1, 1, 0), (2, 1, 0)");
+    pair.executeOnSource(change);
+    waitForChangeOrError();
+    pair.assertEqualRows("TABLE u");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE u SET n = 1 WHERE id = 1", "DELETE FROM u WHERE id = 1"})
+  void partitionWithTheIdentityOfItsRootChangesNoOtherRow(String change) throws Exception {
+    subscribeToPartitionedTable("ALTER TABLE u1 REPLICA IDENTITY USING INDEX u1_id_region_key");
+    pair.executeOnTarget("INSERT INTO u VALUES (1, 9, 0), (2, 1, 0)");
+    pair.executeOnSource(change);
+    waitForChangeOrError();
+    assertThat(query(pair.target(), "TABLE u ORDER BY id")).containsExactly("1|9|0", "2|1|0");
+  }
+
+  /** Leaves the target's table {@code u} empty. */
+  private void subscribeToPartitionedTable(String partitionChange) throws Exception {
+    pair.executeOnSource(
+        """
+        CREATE TABLE u (id int PRIMARY KEY, region int NOT NULL, n int, UNIQUE (id, region))
+          PARTITION BY RANGE (id);
+        CREATE TABLE u1 PARTITION OF u DEFAULT; INSERT INTO u VALUES (1, 1, 0), (2, 1, 0);
+        ALTER TABLE u REPLICA IDENTITY USING INDEX u_id_region_key;
+        ALTER PUBLICATION p SET (publish_via_partition_root);"""
+            + partitionChange);
+    pair.executeOnTarget("CREATE TABLE u (id int PRIMARY KEY, region int, n int)");
+    pair.executeOnTarget(
+        "CREATE SUBSCRIPTION s CONNECTION '%s' PUBLICATION p WITH (copy_data = false)"
+            .formatted(postgres.getConnectionString()));
+  }
+
+  private void waitForChangeOrError() throws Exception {
+    String lsn = query(pair.source(), "SELECT pg_current_wal_flush_lsn()").getFirst();
+    pair.waitUntil(
+        "the change is decided", () -> pair.hasApplied(lsn) || !pair.readError().isEmpty());
+  }
+
   @Test
   void missingPublicationStopsTheSubscription() throws Exception {
     subscribe();

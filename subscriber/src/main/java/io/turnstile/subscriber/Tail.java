@@ -87,7 +87,8 @@ final class Tail {
     try (SourceSlot.Stream stream =
             slot.startStream(worker.getSubscription().publicationNames(), position, lastCommit);
         var readAhead = new ReadAheadPool()) {
-      SourceCommit startCommit = lastCommit.orElse(new SourceCommit(stream.start().lsn(), 0));
+      SourceCommit startCommit =
+          lastCommit.orElse(new SourceCommit(stream.start().lsn(), Optional.empty()));
       var receiver =
           new ChangeReceiver(stream, startCommit, stopLsn, worker.getSubscription().skipLsn());
       storePosition(stream, stream.start(), startCommit);

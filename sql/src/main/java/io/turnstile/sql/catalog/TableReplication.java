@@ -37,22 +37,40 @@ public record TableReplication(
     }
   }
 
+  /** Whether a subscription's copy is unfinished. No client has written since that began. */
+  public enum CopyState {
+    NONE,
+    /** Every row has come from a subscription that still has the table. */
+    EXCLUSIVE,
+    /** Rows can have come from a subscription that no longer has the table. */
+    SHARED
+  }
+
   /**
    * Why only a subscription may change the rows. The ordinal is part of the catalog's format, and
-   * the last two constants need cluster version 2.
+   * all but the first two constants need cluster version 2.
    */
   public enum Access {
-    READ_WRITE,
-    READ_ONLY,
-    /** A subscription's copy is unfinished, and no client has written since it began. */
-    COPYING,
-    READ_ONLY_AND_COPYING;
+    READ_WRITE(false, CopyState.NONE),
+    READ_ONLY(true, CopyState.NONE),
+    COPYING(false, CopyState.EXCLUSIVE),
+    READ_ONLY_AND_COPYING(true, CopyState.EXCLUSIVE),
+    COPYING_SHARED(false, CopyState.SHARED),
+    READ_ONLY_AND_COPYING_SHARED(true, CopyState.SHARED);
 
-    private static Access of(boolean isReadOnly, boolean isCopying) {
-      if (isCopying) {
-        return isReadOnly ? READ_ONLY_AND_COPYING : COPYING;
-      }
-      return isReadOnly ? READ_ONLY : READ_WRITE;
+    private final boolean isReadOnly;
+    private final CopyState copyState;
+
+    Access(boolean isReadOnly, CopyState copyState) {
+      this.isReadOnly = isReadOnly;
+      this.copyState = copyState;
+    }
+
+    private static Access of(boolean isReadOnly, CopyState copyState) {
+      return Stream.of(values())
+          .filter(access -> access.isReadOnly == isReadOnly && access.copyState == copyState)
+          .findFirst()
+          .orElseThrow();
     }
   }
 
@@ -92,20 +110,20 @@ public record TableReplication(
 
   public TableReplication withReadOnly(boolean newIsReadOnly) {
     return new TableReplication(
-        identity, identityIndexName, publications, Access.of(newIsReadOnly, isCopying()));
+        identity, identityIndexName, publications, Access.of(newIsReadOnly, getCopyState()));
   }
 
-  public TableReplication withCopying(boolean newIsCopying) {
+  public TableReplication withCopyState(CopyState newCopyState) {
     return new TableReplication(
-        identity, identityIndexName, publications, Access.of(isReadOnly(), newIsCopying));
+        identity, identityIndexName, publications, Access.of(isReadOnly(), newCopyState));
   }
 
   public boolean isReadOnly() {
-    return access == Access.READ_ONLY || access == Access.READ_ONLY_AND_COPYING;
+    return access.isReadOnly;
   }
 
-  public boolean isCopying() {
-    return access == Access.COPYING || access == Access.READ_ONLY_AND_COPYING;
+  public CopyState getCopyState() {
+    return access.copyState;
   }
 
   /**
@@ -118,7 +136,7 @@ public record TableReplication(
               SqlState.READ_ONLY_SQL_TRANSACTION, "table \"" + table.name() + "\" is read-only")
           .withHint("A migration or ALTER TABLE ... READ ONLY has stopped its writes.");
     }
-    if (table.replication().isCopying()) {
+    if (table.replication().getCopyState() != CopyState.NONE) {
       throw new SqlException(
               SqlState.READ_ONLY_SQL_TRANSACTION,
               "table \"" + table.name() + "\" is read-only while a subscription copies it")

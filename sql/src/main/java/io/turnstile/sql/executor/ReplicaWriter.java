@@ -94,8 +94,7 @@ public final class ReplicaWriter implements AutoCloseable {
       Transaction transaction,
       ExecutionContext context,
       EngineServices services) {
-    List<String> keyColumnNames = identity.columnNames();
-    hasFullIdentity = identity.isFull();
+    hasFullIdentity = identity.kind() == ReplicaIdentity.Kind.FULL;
     var planner = new TablePlanner(new Catalog(transaction));
     List<Integer> suppliedIndexes = table.getColumnIndexes(columnNames);
     columnCount = table.columns().size();
@@ -108,7 +107,6 @@ public final class ReplicaWriter implements AutoCloseable {
         suppliedIndexes.stream().map(i -> table.columns().get(i).getType()).toArray(SqlType[]::new);
     typeModifiers =
         suppliedIndexes.stream().mapToInt(i -> table.columns().get(i).typeModifier()).toArray();
-    keyFieldIndexes = keyColumnNames.stream().mapToInt(columnNames::indexOf).toArray();
     defaultedColumnIndexes =
         IntStream.range(0, columnCount).filter(i -> !suppliedIndexes.contains(i)).toArray();
     defaults =
@@ -120,7 +118,7 @@ public final class ReplicaWriter implements AutoCloseable {
             table.retainConstraints(name -> table.findForeignKey(name).isEmpty()), false);
     keyIndex =
         writer.getIndexes().stream()
-            .filter(index -> isKeyWithin(table, index.getDefinition(), keyColumnNames))
+            .filter(index -> isKeyWithin(table, index.getDefinition(), identity.columnNames()))
             .findFirst()
             .orElse(null);
     uniqueIndexes =
@@ -136,6 +134,12 @@ public final class ReplicaWriter implements AutoCloseable {
             .toArray();
     List<Integer> indexedColumnIndexes =
         keyIndex == null ? List.of() : keyIndex.getDefinition().columnIndexes();
+    // A column outside a partition's identity is null in an old key, and can change without one.
+    List<String> keyColumnNames =
+        identity.kind() == ReplicaIdentity.Kind.ROOT_INDEX && keyIndex != null
+            ? indexedColumnIndexes.stream().map(i -> table.columns().get(i).name()).toList()
+            : identity.columnNames();
+    keyFieldIndexes = keyColumnNames.stream().mapToInt(columnNames::indexOf).toArray();
     remainingKeyFieldIndexes =
         Arrays.stream(storedFieldIndexes)
             .filter(i -> !hasFullIdentity && keyColumnNames.contains(columnNames.get(i)))

@@ -8,8 +8,14 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.sql.catalog.TableDefinition;
+import io.turnstile.sql.catalog.TableReplication.CopyState;
+import io.turnstile.sql.subscription.SubscribedTable.State;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The table that an initial copy fills, in one transaction. */
@@ -28,21 +34,45 @@ public final class CopyTarget {
   /** Lets clients write the target of {@code table} again, if it still exists. */
   public static void endCopy(Transaction transaction, SubscribedTable table) {
     ReplicaTransaction.findTarget(new Catalog(transaction), table)
-        .ifPresent(target -> new CopyTarget(transaction, target).setCopying(false));
+        .ifPresent(target -> new CopyTarget(transaction, target).setCopyState(CopyState.NONE));
+  }
+
+  /**
+   * Ends the copies of {@code removedTables}, whose records are deleted. Another subscription's
+   * copy of the same target continues, and must not delete the rows that they have left.
+   */
+  static void releaseTargets(Transaction transaction, List<SubscribedTable> removedTables) {
+    Set<Long> copiedTargetIds =
+        streamSubscribedTables(transaction)
+            .filter(other -> other.state() == State.COPYING || other.state() == State.INCOMPLETE)
+            .map(SubscribedTable::targetId)
+            .collect(Collectors.toSet());
+    for (SubscribedTable table : removedTables) {
+      CopyState newState =
+          copiedTargetIds.contains(table.targetId()) ? CopyState.SHARED : CopyState.NONE;
+      ReplicaTransaction.findTarget(new Catalog(transaction), table)
+          .filter(target -> target.replication().getCopyState() != CopyState.NONE)
+          .ifPresent(target -> new CopyTarget(transaction, target).setCopyState(newState));
+    }
+  }
+
+  private static Stream<SubscribedTable> streamSubscribedTables(Transaction transaction) {
+    return SubscriptionStore.listSubscriptions(transaction).stream()
+        .flatMap(other -> new SubscriptionStore(other.id()).listTables(transaction).stream());
   }
 
   /** Rejects clients' writes until {@link #endCopy}, from cluster version 2 on. */
   public void beginCopy(VersionGate gate) {
     requireEmpty();
     if (gate.isActive(ClusterVersion.SECOND)) {
-      setCopying(true);
+      setCopyState(CopyState.EXCLUSIVE);
     }
   }
 
-  private void setCopying(boolean isCopying) {
-    if (table.replication().isCopying() != isCopying) {
+  private void setCopyState(CopyState state) {
+    if (table.replication().getCopyState() != state) {
       new Catalog(transaction)
-          .putEntry(table.withReplication(table.replication().withCopying(isCopying)));
+          .putEntry(table.withReplication(table.replication().withCopyState(state)));
     }
   }
 
@@ -56,18 +86,18 @@ public final class CopyTarget {
     }
   }
 
-  /** Returns whether several subscriptions write the table. */
+  /** Returns whether several subscriptions write the table, or have during its copy. */
   public boolean isShared() {
-    return SubscriptionStore.listSubscriptions(transaction).stream()
-            .flatMap(other -> new SubscriptionStore(other.id()).listTables(transaction).stream())
-            .filter(other -> other.targetId() == table.id())
-            .count()
-        > 1;
+    return table.replication().getCopyState() == CopyState.SHARED
+        || streamSubscribedTables(transaction)
+                .filter(other -> other.targetId() == table.id())
+                .count()
+            > 1;
   }
 
   /** Returns whether every row has come from the copy's subscription. */
   public boolean hasOnlySourceRows() {
-    return table.replication().isCopying() && !isShared();
+    return table.replication().getCopyState() == CopyState.EXCLUSIVE && !isShared();
   }
 
   /**

@@ -85,7 +85,7 @@ public final class ReplicaTransaction implements AutoCloseable {
                     .map(check -> check.isValidating() || !target.replication().isReadOnly())
                     .orElse(true)),
         columnNames,
-        new ReplicaIdentity(table.keyColumnNames(), false));
+        new ReplicaIdentity(table.keyColumnNames(), ReplicaIdentity.Kind.INDEX));
   }
 
   private ReplicaWriter createWriter(

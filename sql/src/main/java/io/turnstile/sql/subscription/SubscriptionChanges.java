@@ -11,6 +11,7 @@ import io.turnstile.sql.catalog.TableDefinition;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -140,12 +141,14 @@ final class SubscriptionChanges {
           var catalog = new Catalog(transaction);
           var addedSources = new LinkedHashMap<Long, SubscribedTable.Source>();
           sources.forEach(source -> addedSources.put(source.oid(), source));
+          List<SubscribedTable> removedTables = new ArrayList<>();
           for (SubscribedTable table : store.listTables(transaction)) {
             if (ReplicaTransaction.findTarget(catalog, table).isEmpty()
                 || addedSources.remove(table.source().oid()) == null) {
-              store.removeTable(transaction, table);
+              removedTables.add(table);
             }
           }
+          store.removeTables(transaction, removedTables);
           for (SubscribedTable.Source source : addedSources.values()) {
             if (subscription.name().equals(MigrationObjects.NAME)) {
               // Only the cutover lets this side accept writes.

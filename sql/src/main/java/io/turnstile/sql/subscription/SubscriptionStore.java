@@ -95,7 +95,7 @@ public final class SubscriptionStore {
 
   static void deleteSubscription(Transaction transaction, Subscription subscription) {
     var store = new SubscriptionStore(subscription.id());
-    store.listTables(transaction).forEach(table -> store.removeTable(transaction, table));
+    store.removeTables(transaction, store.listTables(transaction));
     List.of(POSITION, FENCE, STATUS, LAST_COMMIT)
         .forEach(kind -> transaction.delete(encodeKey(kind, subscription.id())));
     transaction.delete(encodeNameKey(subscription.name()));
@@ -149,11 +149,11 @@ public final class SubscriptionStore {
     parts.forEach(part -> putPart(transaction, part));
   }
 
-  /** Removes {@code table} from the subscription, and ends its copy. */
-  void removeTable(Transaction transaction, SubscribedTable table) {
-    deleteTable(transaction, table);
-    if (table.state() != SubscribedTable.State.READY) {
-      CopyTarget.endCopy(transaction, table);
+  /** Removes {@code tables} from the subscription, and ends their copies. */
+  void removeTables(Transaction transaction, List<SubscribedTable> tables) {
+    if (!tables.isEmpty()) {
+      tables.forEach(table -> deleteTable(transaction, table));
+      CopyTarget.releaseTargets(transaction, tables);
     }
   }
 

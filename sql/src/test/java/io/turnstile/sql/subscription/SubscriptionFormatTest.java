@@ -35,7 +35,7 @@ final class SubscriptionFormatTest {
       store.putPosition(transaction, new SourcePosition("7", 1, 300));
       store.putFence(transaction, new SubscriptionStore.Fence(new UUID(1, 2)));
       store.putStatus(transaction, new WorkerStatus(1, 2, 3, 4, "e"));
-      store.putLastCommit(transaction, new SourceCommit(299, 5));
+      store.putLastCommit(transaction, new SourceCommit(299, Optional.of(5L)));
       store.putTable(
           transaction,
           new SubscribedTable(
@@ -55,7 +55,7 @@ final class SubscriptionFormatTest {
               "150b1415031514 01010203040165",
               "150b14150415141509 0109016101741502" + "01016b010203",
               "150b141505151415091501 010901010131000501",
-              "150b1415061514 01ab0205");
+              "150b1415061514 01ab020105");
       SubscriptionStore.deleteSubscription(transaction, subscription);
       assertThat(readEntries(transaction)).isEmpty();
     }

@@ -150,7 +150,7 @@ public final class ChangeReceiver {
 
   /** The state of the reading thread. */
   private final class Reader implements Runnable, PgOutputDecoder.Listener {
-    private final PgOutputDecoder decoder = new PgOutputDecoder(this);
+    private final PgOutputDecoder decoder;
     private final HistoryCheck history;
     private SourceCommit lastCommit;
     private List<Change> changes = new ArrayList<>();
@@ -162,6 +162,7 @@ public final class ChangeReceiver {
     private long batchNanos = statusNanos;
 
     Reader(SourceSlot.Stream stream, SourceCommit lastCommit) {
+      decoder = new PgOutputDecoder(this, stream.widerRootOids());
       queuedLsn = stream.start().lsn();
       history = new HistoryCheck(stream.confirmedLsn(), queuedLsn, stream.repeatedCommit());
       this.lastCommit = lastCommit;

@@ -22,7 +22,8 @@ final class HistoryCheck {
     this.appliedLsn = appliedLsn;
     if (lastCommit.isPresent() && confirmedLsn < appliedLsn) {
       expectedCommit =
-          lastCommit.filter(commit -> commit.timestamp() != 0 && commit.lsn() >= confirmedLsn);
+          lastCommit.filter(
+              commit -> commit.timestamp().isPresent() && commit.lsn() >= confirmedLsn);
       isComplete = false;
     }
   }

@@ -62,7 +62,8 @@ public final class KeyOrder {
   }
 
   /**
-   * Selects for each column its name, its base type, and the operators if they are not built in.
+   * Selects for each column its name, its base type if the user may name that, and the operators if
+   * they are not built in.
    */
   private static String formatColumnQuery(long tableOid) {
     return """
@@ -70,7 +71,9 @@ public final class KeyOrder {
         SELECT attname, atttypid FROM pg_attribute WHERE attrelid = %d AND attnum > 0
         UNION ALL
         SELECT name, typbasetype FROM types JOIN pg_type USING (oid) WHERE typtype = 'd')
-      SELECT name, format_type(t.oid, -1), operator
+      SELECT name,
+        CASE WHEN has_schema_privilege(typnamespace, 'USAGE') THEN format_type(t.oid, -1) END,
+        operator
       FROM types t JOIN pg_type p ON p.oid = t.oid AND typtype <> 'd'
       LEFT JOIN LATERAL (
         SELECT amopstrategy, format('OPERATOR(%%s.%%s)', oprnamespace::regnamespace, oprname)
@@ -87,7 +90,7 @@ public final class KeyOrder {
     List<String> first = rows.getFirst();
     return new Column(
         first.get(0),
-        "::" + first.get(1),
+        first.get(1).isEmpty() ? "" : "::" + first.get(1),
         first.get(2).isEmpty()
             ? BUILT_IN_OPERATORS
             : rows.stream().map(row -> row.get(2)).toList());

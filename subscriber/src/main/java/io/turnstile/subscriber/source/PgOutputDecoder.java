@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes version 1 of {@code pgoutput}, with values as text. Used by one thread. */
@@ -35,11 +37,13 @@ final class PgOutputDecoder {
   private static final int IDENTITY_FLAG = 1;
 
   private final Listener listener;
+  private final Set<Long> widerRootOids;
   private final Map<Integer, Change.Relation> relationsByOid = new HashMap<>();
   private long commitLsn;
 
-  PgOutputDecoder(Listener listener) {
+  PgOutputDecoder(Listener listener, Set<Long> widerRootOids) {
     this.listener = listener;
+    this.widerRootOids = widerRootOids;
   }
 
   void decodeMessage(ByteBuffer message) {
@@ -47,7 +51,7 @@ final class PgOutputDecoder {
     switch (type) {
       case 'B' -> {
         commitLsn = message.getLong();
-        listener.beginTransaction(new SourceCommit(commitLsn, message.getLong()));
+        listener.beginTransaction(new SourceCommit(commitLsn, Optional.of(message.getLong())));
       }
       case 'C' -> {
         skipBytes(message, 1 + Long.BYTES);
@@ -93,6 +97,10 @@ final class PgOutputDecoder {
       }
       skipBytes(message, 2 * Integer.BYTES);
     }
+    ReplicaIdentity.Kind indexKind =
+        widerRootOids.contains(Integer.toUnsignedLong(oid))
+            ? ReplicaIdentity.Kind.ROOT_INDEX
+            : ReplicaIdentity.Kind.INDEX;
     relationsByOid.put(
         oid,
         new Change.Relation(
@@ -100,7 +108,8 @@ final class PgOutputDecoder {
             schemaName,
             name,
             columnNames,
-            new ReplicaIdentity(identityColumnNames, isFull)));
+            new ReplicaIdentity(
+                identityColumnNames, isFull ? ReplicaIdentity.Kind.FULL : indexKind)));
   }
 
   private void decodeRowChange(Operation operation, ByteBuffer message) {

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -33,6 +34,8 @@ public record SourceSlot(Connector connector, String name) {
    * @param confirmedLsn that of the slot
    * @param repeatedCommit the stream's actual start, for a {@link HistoryCheck}
    * @param standby a second connection, if the source is a standby
+   * @param widerRootOids the partitioned tables whose replica identity has a column that a
+   *     partition's lacks
    */
   public record Stream(
       SqlConnection connection,
@@ -41,7 +44,8 @@ public record SourceSlot(Connector connector, String name) {
       long serverLsn,
       long confirmedLsn,
       Optional<SourceCommit> repeatedCommit,
-      Optional<SqlConnection> standby)
+      Optional<SqlConnection> standby,
+      Set<Long> widerRootOids)
       implements AutoCloseable {
     /**
      * Fails unless all that was received is from the timeline of {@code start}. A stream outlives
@@ -148,6 +152,7 @@ public record SourceSlot(Connector connector, String name) {
       if (isKnown) {
         requireSameHistory(connection, server, position);
       }
+      Set<Long> widerRootOids = isPostgres ? readWiderRootOids(connection) : Set.of();
       PGReplicationStream messages =
           acquireSlot(
               connection,
@@ -174,11 +179,32 @@ public record SourceSlot(Connector connector, String name) {
           repeatedCommit,
           isStandby
               ? Optional.of(connector.connectForReplication(QUERY_TIMEOUT))
-              : Optional.empty());
+              : Optional.empty(),
+          widerRootOids);
     } catch (RuntimeException e) {
       connection.close();
       throw e;
     }
+  }
+
+  /** The stream describes only a root's identity, although it sends the keys of its partitions. */
+  private static Set<Long> readWiderRootOids(SqlConnection connection) {
+    return connection
+        .queryRows(
+            """
+            WITH identities AS NOT MATERIALIZED (
+              SELECT c.oid, relkind, relispartition, ARRAY(
+                SELECT attname FROM pg_attribute
+                WHERE attrelid = c.oid AND attnum = ANY (indkey[0:indnkeyatts - 1])) AS names
+              FROM pg_class c JOIN pg_index ON indrelid = c.oid
+              WHERE (relreplident = 'd' AND indisprimary) OR (relreplident = 'i' AND indisreplident))
+            SELECT DISTINCT root.oid
+            FROM identities leaf, pg_partition_ancestors(leaf.oid) ancestor, identities root
+            WHERE leaf.relispartition AND leaf.relkind = 'r' AND root.oid = ancestor.relid
+              AND root.relkind = 'p' AND NOT leaf.names @> root.names""")
+        .stream()
+        .map(row -> Long.parseLong(row.getFirst()))
+        .collect(Collectors.toSet());
   }
 
   /** The source releases the slot of a closed connection shortly afterwards. */
