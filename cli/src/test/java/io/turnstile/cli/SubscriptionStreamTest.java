@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.cli.LocalCluster.NodeOptions;
 import io.turnstile.workload.Queries;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -176,6 +177,32 @@ final class SubscriptionStreamTest {
         () -> !pair.readError().isEmpty() || query(pair.target(), "TABLE t").size() > 1);
     assertThat(query(pair.target(), "SELECT id FROM t")).containsExactly("1");
     assertThat(pair.readError()).startsWith("55000").contains("publication");
+  }
+
+  /** The WAL sender's warning has the SQLSTATE of a missing publication. */
+  @Test
+  void waitForAnInactiveStandbyIsNoGap() throws Exception {
+    pair.executeOnSource("SELECT pg_create_physical_replication_slot('standby', true)");
+    pair.executeOnSource(
+        "SELECT pg_create_logical_replication_slot('s', 'pgoutput', failover => true)");
+    pair.executeOnTarget(
+        """
+        CREATE SUBSCRIPTION s CONNECTION '%s' PUBLICATION p
+        WITH (create_slot = false, copy_data = false)"""
+            .formatted(postgres.getConnectionString()));
+    pair.executeOnSource("ALTER SYSTEM SET synchronized_standby_slots = 'standby'");
+    pair.executeOnSource("SELECT pg_reload_conf()");
+    pair.waitUntil(
+        "the WAL sender waits for the standby",
+        () -> {
+          pair.executeOnSource("INSERT INTO t SELECT count(*) FROM t");
+          return postgres.readLog().contains("active_pid");
+        });
+    pair.executeOnSource("ALTER SYSTEM RESET synchronized_standby_slots");
+    pair.executeOnSource("SELECT pg_reload_conf(), pg_drop_replication_slot('standby')");
+    pair.executeOnSource("INSERT INTO t VALUES (-1)");
+    assertEqualAfterBarrier("t");
+    assertThat(Files.readString(cluster.getNode(0).getLogFile())).doesNotContain("active_pid");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.turnstile.cli.PublisherTest.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.cli.LocalCluster.NodeOptions;
+import io.turnstile.testing.KnownIssue;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -56,13 +57,53 @@ final class SubscriptionUpgradeTest {
       pair.assertEqualRows("SELECT k, n, md5(v) FROM t");
 
       checkRestartKeepsLocalRow(previousRelease);
-      String endpoint = cluster.getNode(0).getHttpAddress().toString();
-      TestCluster.runCommand("upgrade", "finalize", "--endpoints", endpoint, "--insecure")
-          .assertSuccess();
+      finalizeUpgrade();
       pair.executeOnSource("DELETE FROM t WHERE n = 2");
       pair.waitForBarrier();
       pair.assertEqualRows("SELECT k, n, md5(v) FROM t");
     }
+  }
+
+  /** The previous release has stored no commit that the restored source would have to repeat. */
+  @Test
+  void restoredSourceIsAGapBeforeTheFirstTransactionAfterTheUpgrade(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory, @TempDir Path postgresDirectory)
+      throws Exception {
+    try (var postgres = new PostgresProcess(postgresDirectory);
+        LocalCluster started =
+            SubscriptionPair.startCluster(directory, PreviousRelease.createNodeOptions())) {
+      cluster = started;
+      pair = new SubscriptionPair(postgres.connect(), SubscriptionPair.connect(cluster));
+      pair.executeOnBoth("CREATE TABLE t (id int PRIMARY KEY)");
+      pair.executeOnSource("CREATE PUBLICATION p FOR TABLE t");
+      pair.createSubscription(postgres.getConnectionString());
+      pair.waitUntilReady();
+      postgres.saveData();
+      pair = new SubscriptionPair(postgres.connect(), pair.target());
+      pair.executeOnSource("INSERT INTO t VALUES (1)");
+      pair.waitForBarrier();
+      restartNode(NodeOptions.NONE);
+      finalizeUpgrade();
+      pair.executeOnSource("CREATE TABLE unpublished ()");
+      pair.waitForBarrier();
+      pair.executeOnTarget("ALTER SUBSCRIPTION s DISABLE");
+
+      postgres.restoreDataOnSameTimeline();
+      pair = new SubscriptionPair(postgres.connect(), pair.target());
+      pair.executeOnSource("SELECT pg_switch_wal(); INSERT INTO t VALUES (2)");
+      pair.executeOnTarget("ALTER SUBSCRIPTION s ENABLE");
+      pair.waitUntil(
+          "the last row is decided",
+          () -> pair.readError().startsWith("55000") || query(pair.target(), "TABLE t").size() > 1);
+      List<String> rows = query(pair.target(), "TABLE t");
+      KnownIssue.expectFailure(() -> assertThat(rows).containsExactly("1"));
+    }
+  }
+
+  private void finalizeUpgrade() throws Exception {
+    String endpoint = cluster.getNode(0).getHttpAddress().toString();
+    TestCluster.runCommand("upgrade", "finalize", "--endpoints", endpoint, "--insecure")
+        .assertSuccess();
   }
 
   /** Before {@code finalize}, a table without a key accepts a client's row during its copy. */

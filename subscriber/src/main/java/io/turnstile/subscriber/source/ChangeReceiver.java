@@ -253,7 +253,11 @@ public final class ChangeReceiver {
 
     private void completeBatch(long endLsn, long timestamp) {
       // From version 18 on, PostgreSQL omits the changes of a missing publication with a warning.
-      connection.requireNoWarning(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, SourceSlot.GAP_HINT);
+      // The warning while it waits for synchronized_standby_slots has the same state.
+      connection.requireNoWarning(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "StandbySlotsHaveCaughtup",
+          SourceSlot.GAP_HINT);
       queuedLsn = Math.max(queuedLsn, endLsn);
       queueBatch(queuedLsn, timestamp);
     }

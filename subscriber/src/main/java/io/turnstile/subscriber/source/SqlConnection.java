@@ -21,6 +21,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.PGProperty;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.util.PSQLException;
+import org.postgresql.util.PSQLWarning;
 import org.postgresql.util.ServerErrorMessage;
 
 /**
@@ -131,8 +132,11 @@ public final class SqlConnection implements AutoCloseable {
         });
   }
 
-  /** Discards the warnings so far, and fails if one of them has {@code state}. */
-  void requireNoWarning(SqlState state, String hint) {
+  /**
+   * Discards the warnings so far, and fails if one of them has {@code state}, unless the server's
+   * function {@code ignoredRoutine} has sent it.
+   */
+  void requireNoWarning(SqlState state, String ignoredRoutine, String hint) {
     SQLWarning first =
         this.<@Nullable SQLWarning>call(
             () -> {
@@ -141,7 +145,12 @@ public final class SqlConnection implements AutoCloseable {
               return warnings;
             });
     for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
-      if (state.getCode().equals(warning.getSQLState())) {
+      ServerErrorMessage message =
+          warning instanceof PSQLWarning serverWarning
+              ? serverWarning.getServerErrorMessage()
+              : null;
+      boolean isIgnored = message != null && ignoredRoutine.equals(message.getRoutine());
+      if (state.getCode().equals(warning.getSQLState()) && !isIgnored) {
         throw new SqlException(state, peerName + ": " + warning.getMessage()).withHint(hint);
       }
     }
