@@ -63,6 +63,10 @@ final class UploadRateController {
   private static final long MAX_COUNTED_DELAY_NANOS = 3 * TARGET_NANOS;
 
   private static final int HIGH_INTERVAL_COUNT = 3;
+
+  /** A delay that stays above the target for this many intervals does not follow the rate. */
+  private static final int EXCESS_INTERVAL_COUNT = 20;
+
   private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long MAX_SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long FIRST_CHECK_NANOS = Duration.ofSeconds(2).toNanos();
@@ -97,6 +101,7 @@ final class UploadRateController {
   private long silenceNanos;
   private long nanosUntilCheck = FIRST_CHECK_NANOS;
   private int emptyIntervalCount;
+  private int excessIntervalCount;
   private Episode congestion = new Episode(rate);
   private boolean isPaused;
   private long pauseNanos;
@@ -154,7 +159,10 @@ final class UploadRateController {
       congestion = new Episode(rate);
     }
     nanosUntilCheck -= interval.durationNanos();
-    boolean isCheckDue = nanosUntilCheck <= 0 && baseNanos > TARGET_NANOS;
+    excessIntervalCount = delayNanos > TARGET_NANOS ? excessIntervalCount + 1 : 0;
+    boolean isCheckDue =
+        nanosUntilCheck <= 0
+            && (baseNanos > TARGET_NANOS || excessIntervalCount >= EXCESS_INTERVAL_COUNT);
     if (congestion.intervalCount >= HIGH_INTERVAL_COUNT || isCheckDue) {
       isPaused = true;
       pauseNanos = 0;
@@ -214,6 +222,7 @@ final class UploadRateController {
     congestion = new Episode(rate);
     lastDelayNanos = 0;
     emptyIntervalCount = 0;
+    excessIntervalCount = 0;
     isPaused = false;
   }
 

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the controller against a fluid model of a link, in steps of a millisecond. */
 final class UploadRateControllerTest {
@@ -77,6 +78,17 @@ final class UploadRateControllerTest {
 
     assertThat(result.meanDelayMillis()).isLessThan(15);
     assertThat(result.spareFraction()).isGreaterThan(0.8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 3, 4.5, 5, 5.5, 6, 7, 8, 9, 10, 11, 15})
+  void keepsRateWhenDelayRisesSlightlyForAnotherReason(double riseMillis) {
+    Result result =
+        simulateLink(
+            new Link(400, 150, 0.2, 0.2), _ -> 0.3, millis -> millis < 15_000 ? 0 : riseMillis);
+
+    assertThat(result.spareFraction()).isGreaterThan(0.8);
+    assertThat(result.meanDelayMillis()).isLessThan(10);
   }
 
   @Test
