@@ -235,6 +235,84 @@ final class CutoverSchemaChangeTest {
     }
 
     @Test
+    void repeatedCutoverWaitsForAWriterThatHasPassedTheOpenTrigger() throws Exception {
+      String table = createTable("t", Layout.KEYED);
+      servers.runMigration("start").assertSuccess();
+      // The command is killed in its pause, and the next one opens the triggers that it has left.
+      servers.runUntilQuery(
+          "SELECT pg_create_logical_replication_slot",
+          ports -> servers.runMigration(ports, "cutover", "--reverse", LONG_PAUSE, "--timeout=5s"));
+      CommandResult result;
+      var hasWritten = new AtomicBoolean();
+      try (Connection writer = servers.getPostgres().connect();
+          var proxy =
+              new QueryProxy(
+                  sql -> {
+                    if (sql.startsWith("COPY") && !hasWritten.getAndSet(true)) {
+                      Queries.execute(writer, "BEGIN; INSERT INTO " + table + " VALUES (9, 9)");
+                    }
+                    return QueryProxy.Action.FORWARD;
+                  })) {
+        result = servers.runMigration(servers.addListeners(proxy), "cutover", "--max-pause=5s");
+      }
+      assertThat(result.exitCode()).as(result.output()).isNotZero();
+      assertThat(result.output()).contains("--max-pause");
+      assertThat(isWritable(target)).isFalse();
+    }
+
+    @Test
+    void refusesAnUnloggedPartition() throws Exception {
+      createTable("t", Layout.PARTITIONED);
+      servers.runMigration("start").assertSuccess();
+      source.execute("CREATE UNLOGGED TABLE app.t_3 PARTITION OF app.t DEFAULT");
+      assertThat(servers.runMigration("cutover", LONG_PAUSE).output()).contains("is unlogged");
+      assertThat(isWritable(source)).isTrue();
+    }
+
+    @Test
+    void movesWritesWhileADumpHasReadTheState() throws Exception {
+      createTable("t", Layout.KEYED);
+      servers.runMigration("start").assertSuccess();
+      servers.runMigration("cutover", "--reverse", LONG_PAUSE).assertSuccess();
+      try (Connection dump = servers.getPostgres().connect()) {
+        dump.setAutoCommit(false);
+        Queries.execute(dump, "SET idle_in_transaction_session_timeout = '2min'");
+        Queries.execute(dump, "SELECT pg_get_viewdef('turnstile_migration.state'); TABLE app.t");
+        servers.runMigration("cutover", "--back", LONG_PAUSE).assertSuccess();
+        dump.commit();
+      }
+      assertThat(isWritable(source)).isTrue();
+    }
+
+    @Test
+    void finishesBesideAnEventTriggerThatWritesATable() throws Exception {
+      servers.executeOnBoth("CREATE TABLE app.drop_log (id uuid PRIMARY KEY)");
+      source.execute(
+          """
+          CREATE FUNCTION app.log_drop() RETURNS event_trigger LANGUAGE plpgsql
+            AS $$BEGIN INSERT INTO app.drop_log SELECT gen_random_uuid() FROM pg_event_trigger_dropped_objects(); END$$;
+          CREATE EVENT TRIGGER log_drop ON sql_drop EXECUTE FUNCTION app.log_drop()""");
+      try {
+        servers.runMigration("start").assertSuccess();
+        servers.runMigration("cutover", "--reverse", LONG_PAUSE).assertSuccess();
+      } finally {
+        source.execute("DROP EVENT TRIGGER log_drop");
+      }
+    }
+
+    @Test
+    void findsTheConfiguredTimeZoneBehindThatOfItsOwnUser() throws Exception {
+      source.execute("ALTER SYSTEM SET timezone = 'Asia/Tokyo'");
+      source.execute("ALTER ROLE test SET timezone = 'UTC'");
+      try {
+        assertThat(servers.runMigration("check").output()).contains("timezone = Asia/Tokyo");
+      } finally {
+        source.execute("ALTER ROLE test RESET timezone");
+        source.execute("ALTER SYSTEM RESET timezone");
+      }
+    }
+
+    @Test
     void findsAReplacedPublication() throws Exception {
       String table = createTable("t", Layout.KEYED);
       servers.runMigration("start").assertSuccess();

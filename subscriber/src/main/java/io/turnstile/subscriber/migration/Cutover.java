@@ -324,6 +324,9 @@ public final class Cutover {
     if (!options.waitForShortLag(follower.server(), writer::readLsn)) {
       throw createTimeout("--timeout");
     }
+    if (follower.equals(turnstile)) {
+      turnstile.requirePositionInSourceLog();
+    }
     Deadline pause = Deadline.startTimeout(options.maxPause());
     List<Server> servers = List.of(writer.server(), follower.server());
     servers.forEach(server -> server.setDeadline(Optional.of(pause)));

@@ -47,6 +47,11 @@ record CutoverCheck(Server writer, Server follower) {
                   problems.add(
                       "table " + table + " is published with a row filter or a column list"));
     }
+    writer
+        .listRelations("c.relkind = 'r' AND c.relpersistence = 'u'")
+        .forEach(
+            table ->
+                problems.add("table " + table + " is unlogged; use ALTER TABLE ... SET LOGGED"));
     listOtherSubscriptions(writer)
         .forEach(
             name ->

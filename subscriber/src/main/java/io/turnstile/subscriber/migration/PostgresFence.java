@@ -6,6 +6,7 @@ import static io.turnstile.subscriber.migration.Migration.NAME;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import java.time.Duration;
+import java.util.Set;
 
 /**
  * Rejects the application's writes in PostgreSQL, with a statement trigger on each table. Unlike a
@@ -38,6 +39,8 @@ record PostgresFence(Server postgres, StateStore store) {
   /** Templates for Java's and for PostgreSQL's {@code format}, with the table as the parameter. */
   private static final String WRITE_TRIGGER =
       formatTrigger(NAME, "BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE", "check_write");
+
+  private static final String WRITER_WAIT = "LOCK TABLE ONLY %s IN SHARE MODE";
 
   /** A replicated {@code TRUNCATE ... RESTART IDENTITY} opens a sequence. */
   private static final String TRUNCATION_TRIGGER =
@@ -89,11 +92,15 @@ record PostgresFence(Server postgres, StateStore store) {
         + (isSuperuser() ? formatEventTriggers(check) : "");
   }
 
-  /** The session of a migrate command is exempt. It is the holder of the advisory lock. */
+  /**
+   * The session of a migrate command is exempt. It is the holder of the advisory lock. The rest of
+   * the transaction fires no event trigger of the application, which could write to a closed table.
+   */
   private static String formatEventTriggers(String body) {
     var script =
         new StringBuilder(
             """
+            SET LOCAL session_replication_role = replica;
             DROP FUNCTION IF EXISTS %1$s.handle_ddl() CASCADE;
             CREATE FUNCTION %1$s.handle_ddl() RETURNS event_trigger LANGUAGE plpgsql
             SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$BEGIN
@@ -125,8 +132,13 @@ record PostgresFence(Server postgres, StateStore store) {
         throw createTimeout("a schema change");
       }
     }
-    for (String table : postgres.listRelations(UNFENCED_TABLES.formatted(NAME))) {
-      executeStep(WRITE_TRIGGER.formatted(table), "a writer or a vacuum of " + table);
+    // A writer can have passed the open trigger of an earlier attempt, so each table is locked.
+    Set<String> unfencedTables =
+        Set.copyOf(postgres.listRelations(UNFENCED_TABLES.formatted(NAME)));
+    for (String table : postgres.listRelations("c.relkind IN ('r', 'p')")) {
+      executeStep(
+          (unfencedTables.contains(table) ? WRITE_TRIGGER : WRITER_WAIT).formatted(table),
+          "a writer or a vacuum of " + table);
     }
     // The writers have ended, so none of them fails at a sequence.
     for (String closing : new ServerSequences(postgres).formatClosings(postgres.listSequences())) {
@@ -207,7 +219,7 @@ record PostgresFence(Server postgres, StateStore store) {
             NAME, signature, BYPASS_SETTING, body, signature.substring(0, signature.indexOf(' ')));
   }
 
-  private boolean isSuperuser() {
+  boolean isSuperuser() {
     return postgres.queryValue("SHOW is_superuser").equals("on");
   }
 

@@ -18,7 +18,7 @@ record PostgresSide(Migration migration, StateStore store) implements Side {
           .formatted(NAME);
   private static final String SUBSCRIPTION_ROWS =
       """
-      SELECT (s.oid, s.xmin, r.xmin) FROM pg_subscription s
+      SELECT (s.oid, s.%%s, r.xmin) FROM pg_subscription s
       JOIN pg_subscription_rel r ON srsubid = s.oid AND srrelid = c.oid WHERE subname = '%s'"""
           .formatted(NAME);
 
@@ -57,7 +57,11 @@ record PostgresSide(Migration migration, StateStore store) implements Side {
           SELECT (e.oid, e.xmin) FROM types JOIN pg_enum e ON enumtypid = types.oid ORDER BY e.oid),
         ARRAY(%s))
       FROM members m JOIN pg_class c USING (oid) ORDER BY c.oid"""
-        .formatted(Server.USER_RELATIONS, isFollowing ? SUBSCRIPTION_ROWS : PUBLICATION_ROWS);
+        .formatted(
+            Server.USER_RELATIONS,
+            isFollowing
+                ? SUBSCRIPTION_ROWS.formatted(getFence().isSuperuser() ? "xmin" : "subskiplsn")
+                : PUBLICATION_ROWS);
   }
 
   @Override

@@ -19,7 +19,8 @@ record ReverseStream(Migration migration, StateStore postgresStore, StateStore t
   /**
    * Enables the subscription. Its worker finds a row of a table without a key by comparing every
    * column, so a type without equality gets one by text, until the schema is dropped. That always
-   * includes {@code json}, which a later table can have.
+   * includes {@code json}, which a later table can have. Only a superuser can create an operator
+   * class.
    */
   static final String ACTIVATION =
       """
@@ -33,7 +34,7 @@ record ReverseStream(Migration migration, StateStore postgresStore, StateStore t
           BEGIN
             EXECUTE format('SELECT DISTINCT NULL::%%s', type_name);
           EXCEPTION WHEN undefined_function THEN
-            CONTINUE WHEN (SELECT typtype <> 'b' FROM pg_type WHERE oid = type_name);
+            CONTINUE WHEN current_setting('is_superuser') = 'off' OR (SELECT typtype <> 'b' FROM pg_type WHERE oid = type_name);
             EXECUTE format($ddl$
               CREATE FUNCTION %1$s.has_equal_text(%%1$s, %%1$s) RETURNS boolean LANGUAGE sql STABLE STRICT RETURN $1::text = $2::text;
               CREATE FUNCTION %1$s.hash_text(%%1$s) RETURNS int LANGUAGE sql STABLE STRICT RETURN hashtext($1::text);

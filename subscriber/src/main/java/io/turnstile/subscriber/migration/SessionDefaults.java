@@ -38,6 +38,14 @@ final class SessionDefaults {
   SessionDefaults(Migration migration) {
     this.migration = migration;
     storedSettings = migration.getPostgres().queryRows(STORED_SETTINGS_QUERY);
+    // A setting of the command's own user hides the configured one in pg_settings.
+    if (migration.getPostgres().queryValue("SHOW is_superuser").equals("on")) {
+      migration
+          .getPostgres()
+          .queryColumn(
+              "SELECT name || '=' || setting FROM pg_file_settings WHERE applied ORDER BY seqno")
+          .forEach(assignment -> putSetting(sessionValues, assignment));
+    }
     try {
       // The driver replaces the server's time zone in each of its sessions.
       PostgresPrograms.runProgram(

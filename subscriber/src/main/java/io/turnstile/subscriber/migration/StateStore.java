@@ -18,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * The row with one server's {@link MigrationState}. Each change of the server is one message and
  * one transaction, which fails unless the row has the version that this command has last seen.
  *
- * <p>In PostgreSQL the row is the definition of a view. A publication {@code FOR ALL TABLES} would
- * send a table's rows to subscribers that lack the table, and so stop them.
+ * <p>In PostgreSQL the row is the definition of a function, which a view calls. A publication
+ * {@code FOR ALL TABLES} would send a table's rows to subscribers that lack the table, and so stop
+ * them. A replacement of the view would wait for {@code pg_dump}.
  */
 final class StateStore {
   static final String TABLE = NAME + ".state";
 
+  private static final String FUNCTION = NAME + ".get_state()";
   private static final String COLUMNS =
       "migration_id, version, attempt_id, phase, closed_table_oids, has_reverse_stream";
 
@@ -92,7 +94,8 @@ final class StateStore {
                   attempt_id uuid, phase text, closed_table_oids text, has_reverse_stream boolean);
                 INSERT INTO %<s VALUES (%s, %s)"""
                     .formatted(TABLE, sourceLiteral, formatValues(initial))
-                : "CREATE " + formatView(initial)));
+                : "CREATE %s CREATE VIEW %s AS SELECT * FROM %s"
+                    .formatted(formatFunction(initial), TABLE, FUNCTION)));
     state = initial;
   }
 
@@ -101,8 +104,7 @@ final class StateStore {
     String compareAndSet =
         server.isTurnstile()
             ? formatRowUpdate(newState)
-            : "LOCK TABLE %s; %s CREATE OR REPLACE %s"
-                .formatted(TABLE, formatViewComparison(), formatView(newState));
+            : formatViewComparison("EXCLUSIVE") + "CREATE OR REPLACE " + formatFunction(newState);
     executeScript("SET LOCAL synchronous_commit = on;" + compareAndSet + statements);
     state = newState;
   }
@@ -110,7 +112,8 @@ final class StateStore {
   /** Runs {@code statements} in a transaction that commits only in the current state. */
   void executeInState(String statements) {
     executeScript(
-        (server.isTurnstile() ? formatRowUpdate(getState()) : formatViewComparison()) + statements);
+        (server.isTurnstile() ? formatRowUpdate(getState()) : formatViewComparison("ROW SHARE"))
+            + statements);
   }
 
   /** For statements that cannot be part of a transaction: an item of {@code FROM} with the row. */
@@ -124,9 +127,10 @@ final class StateStore {
         .formatted(TABLE, COLUMNS, formatValues(newState), formatVersionCondition());
   }
 
-  /** Its lock on the view excludes a replacement until the transaction ends. */
-  private String formatViewComparison() {
-    return "SELECT 1 / count(*) FROM %s;".formatted(formatCurrentRow());
+  /** The lock excludes another change until the transaction ends, and conflicts with no reader. */
+  private String formatViewComparison(String lockMode) {
+    return "LOCK TABLE %s IN %s MODE; SELECT 1 / count(*) FROM %s;"
+        .formatted(TABLE, lockMode, formatCurrentRow());
   }
 
   private void executeScript(String script) {
@@ -142,9 +146,12 @@ final class StateStore {
     }
   }
 
-  private String formatView(MigrationState values) {
-    return "VIEW %s (source_id, %s) AS SELECT %s, %s;"
-        .formatted(TABLE, COLUMNS, sourceLiteral, formatValues(values));
+  private String formatFunction(MigrationState values) {
+    return """
+        FUNCTION %s RETURNS TABLE (source_id text, migration_id text, version text, attempt_id text,
+          phase text, closed_table_oids text, has_reverse_stream boolean) LANGUAGE sql AS %s;"""
+        .formatted(
+            FUNCTION, quoteLiteral("SELECT %s, %s".formatted(sourceLiteral, formatValues(values))));
   }
 
   private String formatVersionCondition() {

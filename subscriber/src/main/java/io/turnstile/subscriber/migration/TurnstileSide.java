@@ -81,6 +81,27 @@ record TurnstileSide(Migration migration, StateStore store, ReverseStream revers
         "CREATE OR REPLACE VIEW " + PUBLICATION_LOCK + " AS SELECT true AS is_locked");
   }
 
+  /**
+   * After a failover of the source, the stopped subscription can have a position of the old
+   * primary. The pause writes to the log, so after this check only a running stream passes its
+   * barrier.
+   */
+  void requirePositionInSourceLog() {
+    List<String> positions =
+        server()
+            .queryColumn(
+                "SELECT latest_end_lsn FROM pg_stat_subscription WHERE subname = '%s' AND latest_end_lsn IS NOT NULL"
+                    .formatted(NAME));
+    long sourceLsn = migration.readPostgresLsn();
+    for (String position : positions) {
+      if (Long.compareUnsigned(UnsignedValues.parseLsn(position), sourceLsn) > 0) {
+        throw new MigrationException(
+            "the subscription has lsn=%s, but PostgreSQL's log ends at lsn=%s; %s"
+                .formatted(position, UnsignedValues.formatLsn(sourceLsn), describeLag()));
+      }
+    }
+  }
+
   /** Closes what was added to the migration after its start. */
   void closeFollowingObjects() {
     Set<String> readOnlyTables = migration.listReadOnlyTables();
