@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -49,6 +50,7 @@ final class LockValidationTest {
   private static final long SOLD = 2;
   private static final byte[] SEAT_KEY = createKey(1, 5);
   private static final byte[] OTHER_SEAT_KEY = createKey(1, 1000);
+  private static final byte[] ACCOUNT_KEY = createKey(2, 0);
   private static final Duration WAIT_DURATION = Duration.ofSeconds(2);
 
   private final TestCluster cluster = new TestCluster(1, 3, WINDOW_WRITE_COUNT, StagingTest.LIMITS);
@@ -220,6 +222,60 @@ final class LockValidationTest {
     await(sellRows(migration, 0).thenCompose(_ -> migration.commit()));
 
     cluster.assertFails(laterCommit, Reason.CONFLICT);
+  }
+
+  @ParameterizedTest(name = "locksSecondTable={0}, isAccountLocked={1}")
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void holderOfATableLockWinsACycleThroughAnotherTable(
+      boolean locksSecondTable, boolean isAccountLocked) {
+    Transaction buyer = cluster.beginStrict(2);
+    lockSeat(buyer, LockForm.WAIT);
+    Transaction migration = cluster.beginStrict(1);
+    await(migration.lockRelations(Set.of(2L)));
+    migration.get(ACCOUNT_KEY);
+    migration.put(SEAT_KEY, encodeValue(SOLD));
+    CompletableFuture<?> migrationCommit =
+        locksSecondTable
+            ? migration
+                .lockRelations(Set.of(1L))
+                .thenComposeAsync(_ -> migration.commit(), cluster.loop)
+            : migration.commit();
+    cluster.simulation.runFor(WAIT_DURATION);
+    assertThat(migrationCommit).isNotDone();
+
+    buyer.put(ACCOUNT_KEY, encodeValue(9));
+    cluster.assertFails(
+        isAccountLocked ? buyer.lock(List.of(ACCOUNT_KEY), true) : buyer.commit(), Reason.DEADLOCK);
+    buyer.close();
+
+    await(migrationCommit);
+    assertThat(readCommittedSeat()).isEqualTo(SOLD);
+  }
+
+  @Test
+  void waitingTableLockIsNotLostAfterRepeatedCycles() {
+    Transaction migration = cluster.beginStrict(1);
+    List<Transaction> holders = new ArrayList<>();
+    for (int row = 0; row < 6; row++) {
+      holders.add(cluster.beginStrict(2));
+      await(holders.getLast().lock(List.of(createKey(1, 100 + row)), true));
+    }
+    CompletableFuture<?> tableLock = migration.lockRelations(Set.of(1L));
+    for (Transaction holder : holders) {
+      Transaction locker = cluster.beginStrict(0);
+      await(locker.lock(List.of(ACCOUNT_KEY), true));
+      CompletableFuture<?> seatLock = locker.lock(List.of(SEAT_KEY), true);
+      cluster.simulation.runFor(WAIT_DURATION);
+      CompletableFuture<?> accountLock = holder.lock(List.of(ACCOUNT_KEY), true);
+      await(seatLock.handle((_, _) -> true));
+      locker.close();
+      await(accountLock);
+      holder.close();
+    }
+    await(tableLock);
+
+    cluster.assertFails(
+        cluster.beginStrict(2).lock(List.of(SEAT_KEY), false), Reason.LOCK_NOT_AVAILABLE);
   }
 
   /** Runs a locking statement as SQL does, and returns the seat's value unless it was skipped. */

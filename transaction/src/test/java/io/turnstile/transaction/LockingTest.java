@@ -810,7 +810,7 @@ final class LockingTest {
   }
 
   @Test
-  void cycleWithATableLockEndsWithoutAnError() {
+  void cycleWithATableLockFailsTheOlderWriter() {
     Transaction writer = beginAndLock(0, FIRST_KEY);
     Transaction migration = cluster.beginStrict(1);
     simulation.await(migration.lockRelations(Set.of(2L)));
@@ -819,9 +819,13 @@ final class LockingTest {
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(commit).isNotDone();
 
-    simulation.await(migration.lock(List.of(FIRST_KEY), true));
+    CompletableFuture<Boolean> lock = migration.lock(List.of(FIRST_KEY), true);
 
-    simulation.await(commit);
+    cluster.assertFails(commit, Reason.DEADLOCK);
+    writer.close();
+    simulation.await(lock);
+    cluster.assertFails(
+        cluster.beginStrict(2).lock(List.of(createKey(2, 1)), false), Reason.LOCK_NOT_AVAILABLE);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.turnstile.sequencer.lock;
 import io.turnstile.sequencer.protocol.LockKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -26,7 +27,7 @@ public final class LockTable {
   public enum Result {
     GRANTED,
     CANCELED,
-    /** The owner was the youngest in a cycle of requested locks, and keeps those. */
+    /** The owner was the victim of a cycle of requested locks, and keeps those. */
     DEADLOCK,
     /**
      * The owner has lost locks to end a cycle, as {@link LockKind} describes, and can try again.
@@ -102,6 +103,11 @@ public final class LockTable {
     private Owner holder;
     private LockKind kind = LockKind.SPECULATIVE;
 
+    /** Only for {@link LockKind#READ}, whose holder never changes. */
+    private boolean isIrrevocable;
+
+    private boolean winsDeadlocks;
+
     Lock(long keyHash, Owner holder) {
       this.keyHash = keyHash;
       this.holder = holder;
@@ -129,6 +135,11 @@ public final class LockTable {
 
   /** After this many revocations an owner's rows count as requested, so that it cannot starve. */
   public static final int MAX_REVOCATION_COUNT = 3;
+
+  /** The holder of the greatest lock in a deadlock is its victim. */
+  private static final Comparator<Lock> VICTIM_ORDER =
+      Comparator.comparing((Lock lock) -> !lock.winsDeadlocks)
+          .thenComparingLong(lock -> lock.holder.startMicros);
 
   private final Map<Long, Lock> locks = new HashMap<>();
   private final Deque<Runnable> continuations = new ArrayDeque<>();
@@ -164,6 +175,17 @@ public final class LockTable {
         ? lock.kind == LockKind.EXPLICIT
         : isWaitingFor(owner, keyHash)
             && Objects.requireNonNull(owner.request).getCurrentKind() == LockKind.EXPLICIT;
+  }
+
+  /**
+   * Makes a held {@link LockKind#READ} lock count as {@link LockKind#EXPLICIT} in a cycle.
+   *
+   * @param winsDeadlocks whether the holders of other locks in the cycle are the preferred victims
+   */
+  void markIrrevocable(long keyHash, boolean winsDeadlocks) {
+    Lock lock = Objects.requireNonNull(locks.get(keyHash));
+    lock.isIrrevocable = true;
+    lock.winsDeadlocks = winsDeadlocks;
   }
 
   public boolean isWaitingFor(Owner owner, long keyHash) {
@@ -291,7 +313,7 @@ public final class LockTable {
   /** The graph had no cycle before {@code waiter} began to wait, so any cycle includes it. */
   private void resolveDeadlock(Owner waiter) {
     Lock weakest = Objects.requireNonNull(waiter.awaitedLock);
-    Owner youngest = waiter;
+    Lock victimLock = weakest;
     Owner passer = null;
     boolean isRevocable = false;
     for (Lock lock = weakest; lock != null; lock = lock.holder.awaitedLock) {
@@ -299,28 +321,36 @@ public final class LockTable {
       if (order < 0 || (order == 0 && lock.holder.startMicros > weakest.holder.startMicros)) {
         weakest = lock;
       }
-      youngest = lock.holder.startMicros > youngest.startMicros ? lock.holder : youngest;
+      victimLock = VICTIM_ORDER.compare(lock, victimLock) >= 0 ? lock : victimLock;
       isRevocable |= getPriority(lock) == LockKind.SPECULATIVE || lock.kind == LockKind.READ;
       passer = lock.holder.hasPassedRelationLock ? lock.holder : passer;
       if (!lock.holder.equals(waiter)) {
         continue;
       }
-      if (passer != null && weakest.kind == LockKind.READ) {
+      if (passer != null && getPriority(weakest) == LockKind.READ) {
         endRequest(passer, Result.REVOKED);
         takeYieldedLocks(passer);
         passer.revocationCount++;
         return;
       }
-      Owner victim = isRevocable ? weakest.holder : youngest;
+      isRevocable &= getPriority(weakest) != LockKind.EXPLICIT;
+      Owner victim = isRevocable ? weakest.holder : victimLock.holder;
       LockKind revokedKind = isRevocable ? getPriority(weakest) : LockKind.SPECULATIVE;
       endRequest(victim, isRevocable ? Result.REVOKED : Result.DEADLOCK);
-      releaseLocks(victim, held -> held.kind == LockKind.SPECULATIVE || held.kind == revokedKind);
+      releaseLocks(
+          victim,
+          held ->
+              held.kind == LockKind.SPECULATIVE
+                  || (held.kind == revokedKind && !held.isIrrevocable));
       victim.revocationCount += isRevocable ? 1 : 0;
       return;
     }
   }
 
   private static LockKind getPriority(Lock lock) {
+    if (lock.isIrrevocable) {
+      return LockKind.EXPLICIT;
+    }
     return lock.kind == LockKind.SPECULATIVE && lock.holder.revocationCount >= MAX_REVOCATION_COUNT
         ? LockKind.WRITE
         : lock.kind;

@@ -51,6 +51,10 @@ public final class ReadLocks {
       isImplicit = relationLocks.isImplicit();
     }
 
+    private boolean hasRequestedRelationLocks() {
+      return !isImplicit && !relationHashes.isEmpty();
+    }
+
     private int countElements() {
       return reads.countElements() + writes.countElements();
     }
@@ -94,6 +98,10 @@ public final class ReadLocks {
     if (!relationLocks.isEmpty()) {
       relationDeclarations.add(entry);
     }
+    if (entry.hasRequestedRelationLocks()
+        && owner.getRevocationCount() >= LockTable.MAX_REVOCATION_COUNT) {
+      lockTable.markIrrevocable(entry.lockHash, false);
+    }
     declarations.put(entry.lockHash, entry);
     declaredElementCount += entry.countElements();
     declarationsByOwner.computeIfAbsent(owner, _ -> new ArrayList<>()).add(entry);
@@ -115,6 +123,10 @@ public final class ReadLocks {
   public void grant(Entry declaration) {
     if (isHeld(declaration)) {
       grantedDeclarations.put(declaration.lockHash, declaration);
+      if (declaration.hasRequestedRelationLocks()) {
+        // Its loss would fail the transaction, and each retry would form the same cycle.
+        lockTable.markIrrevocable(declaration.lockHash, true);
+      }
     }
   }
 

@@ -9,7 +9,10 @@ public enum LockKind {
   SPECULATIVE,
   /** A row that a statement writes. */
   WRITE,
-  /** The reads of {@link Operation.LockAccesses}. */
+  /**
+   * The reads of {@link Operation.LockAccesses}. With {@link RelationLocks} that are not implicit,
+   * it counts as {@link #EXPLICIT} after its grant or repeated revocations.
+   */
   READ,
   /** A row that the client has locked. A wait cycle never revokes it. */
   EXPLICIT
