@@ -8,6 +8,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code UPDATE} and {@code DELETE} of more than the 16 MiB of query memory. */
 final class LargeModificationTest {
@@ -47,6 +48,29 @@ final class LargeModificationTest {
       session.execute("SAVEPOINT s; DELETE FROM documents WHERE id = 1; ROLLBACK TO s; COMMIT");
     }
     assertThat(database.query("SELECT count(*) FROM documents")).isEqualTo("90");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE documents", "DROP INDEX documents_kind"})
+  void statisticsDoNotAbortAStagedBlockThatDeletesThem(String statement) {
+    database.query("CREATE TABLE documents (id int PRIMARY KEY, kind int, body text)");
+    database.query("CREATE INDEX documents_kind ON documents (kind)");
+    database.query("INSERT INTO documents SELECT n, n, '' FROM generate_series(101, 200) n");
+    try (var session = new TestSession(database)) {
+      session.execute("BEGIN");
+      session.execute(statement);
+      for (int id = 1; id <= 30; id++) {
+        session.execute(
+            "SAVEPOINT s; INSERT INTO documents VALUES (%d, 1, repeat('x', 1000000)); RELEASE s"
+                .formatted(id));
+      }
+      try (var otherSession = new TestSession(database)) {
+        otherSession.execute("ANALYZE documents");
+      }
+
+      assertThat(session.tryExecute("COMMIT").sqlState()).isEmpty();
+    }
+    assertThat(database.query("SELECT count(*) FROM documents WHERE kind = 1")).isEqualTo("30");
   }
 
   @Test

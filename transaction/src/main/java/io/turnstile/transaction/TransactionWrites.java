@@ -49,6 +49,12 @@ public interface TransactionWrites {
    */
   default void retainPointReads(long relationId) {}
 
+  /**
+   * Makes the commit fail with {@code LOCK_NOT_AVAILABLE} where it would abort a transaction that
+   * has staged a conflicting access. For writes that can be recomputed.
+   */
+  void yieldToStages();
+
   /** Returns a view of the writes so far. Like a savepoint, it keeps them from being staged. */
   CommandView openView();
 

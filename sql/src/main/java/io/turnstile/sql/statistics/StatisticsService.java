@@ -173,8 +173,17 @@ public final class StatisticsService implements AutoCloseable {
     CachedTable cached = tablesById.computeIfAbsent(table.id(), _ -> new CachedTable(table));
     cached.definition = table;
     cached.isUsed = true;
-    collectStatistics(
-        cached, new Freshness.Strict(), context::checkCancellation, context::findInterruption);
+    try {
+      collectStatistics(
+          cached, new Freshness.Strict(), context::checkCancellation, context::findInterruption);
+    } catch (TransactionException e) {
+      if (e.getReason() != TransactionException.Reason.LOCK_NOT_AVAILABLE) {
+        throw e;
+      }
+      // An open transaction has staged the deletion of these statistics. A later refresh repeats
+      // it.
+      LOGGER.debug("Statistics of table={} were not stored: {}", table.name(), e.getMessage());
+    }
   }
 
   /**
@@ -320,6 +329,7 @@ public final class StatisticsService implements AutoCloseable {
     if (table == null) {
       return false;
     }
+    transaction.yieldToStages();
     for (IndexDefinition index : table.indexes()) {
       Change change = changes.get(index.relationId());
       byte[] key = Catalog.encodeStatisticsKey(index.relationId());

@@ -40,6 +40,7 @@ final class AttemptCommitter {
   private int slowRefusalCount;
   private boolean shouldOmitStagedKeys;
   private boolean hasLostForwardedRow;
+  private boolean shouldYieldToStages;
 
   AttemptCommitter(Attempt attempt, SnapshotRefresher refresher, AttemptLocks locks) {
     this.attempt = attempt;
@@ -54,6 +55,10 @@ final class AttemptCommitter {
 
   boolean hasCommittedWrites() {
     return hasCommittedWrites;
+  }
+
+  void yieldToStages() {
+    shouldYieldToStages = true;
   }
 
   /** {@code shouldValidateReads} applies to an attempt without writes. */
@@ -161,6 +166,12 @@ final class AttemptCommitter {
 
   private CompletableFuture<Long> submitWrites(boolean isRetryable) {
     CommitPlan plan = createPlan();
+    if (shouldYieldToStages
+        && !plan.getConflictingStages().stream()
+            .allMatch(attempt.services().stages()::isReleased)) {
+      throw new TransactionException(
+          Reason.LOCK_NOT_AVAILABLE, "another transaction has staged an access to a written key");
+    }
     StagedWrites staged = writes.listStagedWrites();
     long startNanos = context.getNowNanos();
     return remote

@@ -30,6 +30,7 @@ public final class CommitPlan {
   private final List<KeyRange> ranges = new ArrayList<>();
   private final Set<Long> relationHashes = new HashSet<>();
   private final Set<Long> writtenRelationIds = new HashSet<>();
+  private final List<Stage> conflictingStages = new ArrayList<>(0);
   private @Nullable StageDirectory changedDirectory;
   private byte[] rowChanges = RowChanges.NONE;
 
@@ -133,7 +134,13 @@ public final class CommitPlan {
             .anyMatch(this::containsStoredKey);
   }
 
-  public void discardStage(Stage stage) {
+  /** Returns the stages of other transactions that {@link #addLogicalWrite} has discarded. */
+  List<Stage> getConflictingStages() {
+    return conflictingStages;
+  }
+
+  private void discardStage(Stage stage) {
+    conflictingStages.add(stage);
     discardStages(List.of(stage));
   }
 

@@ -362,6 +362,11 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public void yieldToStages() {
+    committer.yieldToStages();
+  }
+
+  @Override
   public void ignoreAllLocks() {
     attempt.contention().setCommitLocks(LockPolicy.BYPASS);
   }

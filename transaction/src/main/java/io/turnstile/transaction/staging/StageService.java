@@ -110,7 +110,7 @@ public final class StageService {
   }
 
   /** Returns whether this node owns the stage, and none of its transactions uses it. */
-  boolean isReleased(Stage stage) {
+  public boolean isReleased(Stage stage) {
     return stage.owner().equals(owner) && !liveStageIds.contains(stage.stageId());
   }
 
