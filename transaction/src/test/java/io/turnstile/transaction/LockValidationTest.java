@@ -159,6 +159,24 @@ final class LockValidationTest {
   }
 
   @Test
+  void truncationWaitsForAWrittenRowThatIsLockedAgainAfterARollback() {
+    Transaction holder = cluster.beginStrict(2);
+    await(holder.lockForWrite(List.of(SEAT_KEY)));
+    Transaction.Savepoint savepoint = holder.createSavepoint();
+    await(holder.lock(List.of(OTHER_SEAT_KEY), true));
+    lockSeat(holder, LockForm.WAIT);
+    holder.rollbackTo(savepoint);
+    lockSeat(holder, LockForm.WAIT);
+
+    CompletableFuture<?> write = startWrite(Writer.TRUNCATION, createHistory(Writer.TRUNCATION));
+
+    cluster.simulation.runFor(WAIT_DURATION);
+    assertThat(write).isNotDone();
+    await(holder.commit());
+    await(write);
+  }
+
+  @Test
   void waitingTableLockLetsALockerPassThatAnEarlierHolderAwaits() {
     Transaction holder = cluster.beginStrict(2);
     Transaction locker = cluster.beginStrict(0);

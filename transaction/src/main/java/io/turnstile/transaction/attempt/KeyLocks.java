@@ -16,9 +16,10 @@ final class KeyLocks {
   /**
    * @param kind how the key is known to be locked, or null
    * @param explicitKey the key, if the attempt has locked it explicitly
+   * @param releaseCount the value of {@code explicitReleaseCount} at the grant
    */
-  private record KeyLock(@Nullable LockKind kind, byte @Nullable [] explicitKey) {
-    static final KeyLock REQUESTED = new KeyLock(null, null);
+  private record KeyLock(@Nullable LockKind kind, byte @Nullable [] explicitKey, int releaseCount) {
+    static final KeyLock REQUESTED = new KeyLock(null, null, 0);
 
     long countKeyBytes() {
       return explicitKey == null ? 0 : explicitKey.length;
@@ -42,6 +43,13 @@ final class KeyLocks {
   /** While there is a {@link #requiredEpoch}, no explicit lock has a lower index than this. */
   private int firstExplicitIndex;
 
+  /**
+   * How many explicit locks {@link #removeFrom} has released. The sequencer knows one explicit lock
+   * for each relation, and a key that was first locked for a write can outlast that one. An
+   * explicit lock is therefore requested again after a release.
+   */
+  private int explicitReleaseCount;
+
   int getCount() {
     return locksByHash.size();
   }
@@ -52,8 +60,10 @@ final class KeyLocks {
 
   /** The sequencer can omit or revoke any other kind, so only an explicit lock serves as one. */
   boolean isLocked(long hash, LockKind kind) {
-    LockKind held = getLock(hash).kind;
-    return held == LockKind.EXPLICIT || (held != null && kind != LockKind.EXPLICIT);
+    KeyLock lock = getLock(hash);
+    return kind == LockKind.EXPLICIT
+        ? lock.kind == LockKind.EXPLICIT && lock.releaseCount == explicitReleaseCount
+        : lock.kind != null;
   }
 
   private KeyLock getLock(long hash) {
@@ -83,7 +93,10 @@ final class KeyLocks {
       epoch = grantEpoch;
     }
     Arrays.stream(hashes)
-        .forEach(hash -> locksByHash.put(hash, new KeyLock(kind, getLock(hash).explicitKey)));
+        .forEach(
+            hash ->
+                locksByHash.put(
+                    hash, new KeyLock(kind, getLock(hash).explicitKey, explicitReleaseCount)));
   }
 
   /** Adds granted {@code keys} to {@link #listExplicitKeys}. */
@@ -92,7 +105,7 @@ final class KeyLocks {
       long hash = KeyHashes.hashKey(key);
       KeyLock lock = getLock(hash);
       explicitKeyBytes += key.length - lock.countKeyBytes();
-      locksByHash.put(hash, new KeyLock(lock.kind, key));
+      locksByHash.put(hash, new KeyLock(lock.kind, key, lock.releaseCount));
     }
   }
 
@@ -116,12 +129,12 @@ final class KeyLocks {
   void startRetry() {
     requiredEpoch = null;
     explicitKeyBytes = 0;
-    locksByHash.replaceAll((_, lock) -> new KeyLock(lock.kind, null));
+    locksByHash.replaceAll((_, lock) -> new KeyLock(lock.kind, null, lock.releaseCount));
   }
 
   /** Makes later requests ask again for the locks that may have been lost. */
   void forgetGrants() {
-    locksByHash.replaceAll((_, lock) -> new KeyLock(null, lock.explicitKey));
+    locksByHash.replaceAll((_, lock) -> new KeyLock(null, lock.explicitKey, 0));
   }
 
   /** Removes and returns the keys from {@code index} on, which is less than {@link #getCount}. */
@@ -131,6 +144,7 @@ final class KeyLocks {
       Map.Entry<Long, KeyLock> last = locksByHash.pollLastEntry();
       hashes[i] = last.getKey();
       explicitKeyBytes -= last.getValue().countKeyBytes();
+      explicitReleaseCount += last.getValue().kind == LockKind.EXPLICIT ? 1 : 0;
     }
     if (index <= firstExplicitIndex) {
       requiredEpoch = null;
