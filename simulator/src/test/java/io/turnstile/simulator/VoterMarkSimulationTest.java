@@ -163,7 +163,8 @@ final class VoterMarkSimulationTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oldDiskWaitsBesideALaggingVoterAndRefusesAConfirmation(boolean isRebooted) {
-    List<SimulatedNode> voters = restoreHolderOfBareMajorityCommit(isRebooted);
+    List<SimulatedNode> voters =
+        restoreHolderOfBareMajorityCommit(isRebooted, /* isWholeMachine= */ false);
 
     checkNoLeaderIsElected();
     assertThat(voters.get(1).describeState().contains("this disk is old")).isEqualTo(!isRebooted);
@@ -176,10 +177,22 @@ final class VoterMarkSimulationTest {
     voters.forEach(voter -> waitUntilServing(voter, TIMEOUT));
   }
 
+  /** The image of the machine has no mark that shows the disk to be old. */
+  @Test
+  void oldMachineImageWaitsBesideALaggingVoter() {
+    List<SimulatedNode> voters =
+        restoreHolderOfBareMajorityCommit(/* isRebooted= */ true, /* isWholeMachine= */ true);
+
+    checkNoLeaderIsElected();
+
+    voters.getFirst().startProcess();
+    voters.forEach(voter -> waitUntilServing(voter, TIMEOUT));
+  }
+
   @Test
   @WithDefect(Defect.MARK_WITHOUT_ENTRY)
   void oldDiskLosesACommitIfItsLogNeedNotReachTheMark() {
-    restoreHolderOfBareMajorityCommit(/* isRebooted= */ false);
+    restoreHolderOfBareMajorityCommit(/* isRebooted= */ false, /* isWholeMachine= */ false);
 
     assertThatThrownBy(this::checkNoLeaderIsElected).hasMessageContaining("leader completeness");
   }
@@ -187,7 +200,7 @@ final class VoterMarkSimulationTest {
   @Test
   @WithDefect(Defect.GATED_VOTER_IS_CURRENT)
   void oldDiskLosesACommitIfAPollCountsGatedVotersAsCurrent() {
-    restoreHolderOfBareMajorityCommit(/* isRebooted= */ true);
+    restoreHolderOfBareMajorityCommit(/* isRebooted= */ true, /* isWholeMachine= */ true);
 
     assertThatThrownBy(this::checkNoLeaderIsElected).hasMessageContaining("leader completeness");
   }
@@ -358,7 +371,8 @@ final class VoterMarkSimulationTest {
   }
 
   /** Returns the dead leader, the restored voter, and the voter that lacks the commit. */
-  private List<SimulatedNode> restoreHolderOfBareMajorityCommit(boolean isRebooted) {
+  private List<SimulatedNode> restoreHolderOfBareMajorityCommit(
+      boolean isRebooted, boolean isWholeMachine) {
     List<SimulatedNode> voters = startVoters(3, /* clientCount= */ 0);
     SimulatedNode restored = voters.get(1);
     restored.saveImage();
@@ -368,7 +382,7 @@ final class VoterMarkSimulationTest {
     voters.subList(0, 2).forEach(SimulatedNode::killProcess);
     simulation.runFor(TIMEOUT);
     cluster.getLinks().unblockAll();
-    restored.restoreImage(/* isWholeMachine= */ false);
+    restored.restoreImage(isWholeMachine);
     if (isRebooted) {
       restored.rebootMachine();
     }

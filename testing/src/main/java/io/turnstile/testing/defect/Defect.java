@@ -95,10 +95,7 @@ public enum Defect {
   MARK_WITHOUT_OPEN_GATE,
   /** A witness accepts every claim of a clean stop's token. */
   REUSABLE_STOP_TOKEN,
-  /**
-   * A poll counts every responder as current, so that any majority opens a gate, even against its
-   * mark.
-   */
+  /** A poll counts every responder as current, so that any majority opens a gate. */
   GATED_VOTER_IS_CURRENT,
   /** No gate opens by a voter mark. */
   UNUSED_VOTER_MARK,
@@ -226,10 +223,7 @@ public enum Defect {
                   "RaftConsensus", "lastMark.map(VoterMark::vote).orElse(Vote.NONE)", "Vote.NONE"));
       case REUSABLE_STOP_TOKEN ->
           List.of(replace("StopTokens", "claimed.equals(depositsByNodeId.get(nodeId))", "true"));
-      case GATED_VOTER_IS_CURRENT ->
-          List.of(
-              replace("PollResult", "&& state.isCurrent()", ""),
-              replace("PollResult", "oldNodeIds.isEmpty()", "true"));
+      case GATED_VOTER_IS_CURRENT -> List.of(replace("PollResult", "&& state.isCurrent()", ""));
       case UNUSED_VOTER_MARK ->
           List.of(
               replace("MarkVerifier", "isFinished |= node.hasGateOpened();", "isFinished = true;"));
