@@ -9,7 +9,7 @@ machine, it returned a sold seat as free, and its second sale overwrote the firs
 
 **Fix.** A directory records each ID that it gives up, in an empty file that the previous release ignores. It refuses reads while one of them is
 listed, starts a `verify`, and deletes the files once that has compared it. It does not release the listed ID, since the original directory can
-still exist. From cluster version 2 on, a removed ID stays listed, but raises no alert.
+still exist. A removed ID stays listed, but raises no alert; [at first](uncompared-node-forgotten-before-finalize.md) only from cluster version 2 on.
 
 Treating every node that is newer than the doubt as uncompared needs no file. It was rejected, because one dead replica would then keep all
 joiners from serving until a scan of all data had ended.

@@ -50,10 +50,7 @@ final class CopyComparison {
   private final Optional<RemoteReplica> chosenReplica;
   private final List<Integer> memberNodeIds;
 
-  /**
-   * From cluster version 2, a removed node stays listed as uncompared, because its directory can
-   * return under a new ID. Cluster version 1 would raise the alert for it without end.
-   */
+  /** Whether every node handles {@link VerifyProtocol#CLEAR_FORMER_IDS}. */
   private final boolean isSecondVersion;
 
   private final KeyRangeSet earlierKeys;
@@ -177,7 +174,8 @@ final class CopyComparison {
   /**
    * A node that was compared only with itself, or only in some keys, stays uncompared. If most
    * nodes have failed, the coordinator was probably cut off. The others then count as uncompared
-   * instead, so that no verification stops most of the cluster, and this one fails.
+   * instead, so that no verification stops most of the cluster, and this one fails. A removed node
+   * stays listed, because its directory can return under a new ID.
    */
   private CompletableFuture<Void> updateUncomparedNodes(Set<Integer> failedNodeIds) {
     List<Integer> answeringNodeIds =
@@ -191,9 +189,7 @@ final class CopyComparison {
     comparedNodeIds = hasCompared ? answeringNodeIds : List.of();
     Disputes disputes = editor.getDisputes();
     Stream<Integer> earlierNodeIds =
-        disputes.uncomparedNodeIds().stream()
-            .filter(nodeId -> isSecondVersion || memberNodeIds.contains(nodeId))
-            .filter(nodeId -> !hasCompared(nodeId));
+        disputes.uncomparedNodeIds().stream().filter(nodeId -> !hasCompared(nodeId));
     Stream<Integer> newNodeIds = (haveMostFailed ? answeringNodeIds : failedNodeIds).stream();
     List<Integer> uncomparedNodeIds = Stream.concat(earlierNodeIds, newNodeIds).toList();
     // A compared copy of a directory must not inherit a new doubt about the original.
