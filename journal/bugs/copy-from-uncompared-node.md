@@ -10,6 +10,6 @@ most files with it. The restored cluster and the replica then returned its wrong
 **Fix.** Such a node opens no snapshot and reports no usable copy, so both kinds of client take another source. One rule at the source replaces a
 check in each client, and also binds the previous release's.
 
-**Not covered.** A restarted node learns of the doubt within 250 ms of serving. Before that it is not ready, so it is the last choice of source.
+**Not covered.** A node that had yet to apply or poll its mark. [A later fix](backup-from-lagging-uncompared-node.md) closes that.
 
-**Test.** `VerifySimulationTest.uncomparedNodeRefusesItsOlderSnapshotsAndOffersNoCopy`.
+**Tests.** `VerifySimulationTest.uncomparedNodeRefusesItsOlderSnapshotsAndOffersNoCopy`, `uncomparedNodeReportsNoTrustedCopyOfItsShards`.

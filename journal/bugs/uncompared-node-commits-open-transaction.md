@@ -11,4 +11,4 @@ were none.
 **Fix.** A node that sees its mark refuses every key to its older snapshots. The commit of a new mark invalidates the catalog, which every
 statement reads, so a transaction needs a later snapshot even if its node has not applied the mark yet.
 
-**Test.** `VerifySimulationTest.uncomparedNodeRefusesItsOlderSnapshotsAndOffersNoCopy`.
+**Tests.** `VerifySimulationTest.uncomparedNodeRefusesItsOlderSnapshotsAndOffersNoCopy`, `catalogReadThatPrecedesANewMarkDoesNotCommit`.

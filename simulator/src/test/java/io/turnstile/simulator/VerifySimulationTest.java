@@ -5,12 +5,15 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.turnstile.consensus.core.ConsensusTuning;
 import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.Cursor;
 import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Mutation;
 import io.turnstile.runtime.BinaryWriter;
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.MemoryBudget;
+import io.turnstile.runtime.VersionGate;
 import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.server.verify.VerifyReport;
 import io.turnstile.server.verify.VerifyReport.NodeResult;
@@ -18,12 +21,15 @@ import io.turnstile.server.verify.VerifyReport.Outcome;
 import io.turnstile.server.verify.VerifyService;
 import io.turnstile.snapshot.SnapshotProtocol;
 import io.turnstile.sql.SqlEngine;
+import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionLimits;
+import io.turnstile.transaction.attempt.CommitPlan;
 import io.turnstile.transaction.dispute.Disputes;
 import io.turnstile.transaction.snapshot.Snapshot;
+import io.turnstile.transport.RpcMethod;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -279,7 +285,122 @@ final class VerifySimulationTest {
     assertThat(readEverywhere(createKey(1))).containsOnly(RIGHT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sourceRefusesACheckpointAfterAMarkThatItHasNotPolled(boolean isRepair) {
+    var method = isRepair ? SnapshotProtocol.OPEN_REPAIR_SNAPSHOT : SnapshotProtocol.OPEN_SNAPSHOT;
+    SimulatedNode source = nodes.getLast();
+    assertThat(canOpenSnapshot(source, method, cluster.getModel().getCommittedPosition())).isTrue();
+    source.getProcess().setTaskDelay("verify-monitor", Duration.ofSeconds(5));
+    source.getProcess().setTaskDelay("verify", TIMEOUT);
+
+    commitUncomparedMark(source.getHeldNodeId());
+
+    assertThat(services.get(source).findRefusalReason()).isEmpty();
+    assertThat(canOpenSnapshot(source, method, cluster.getModel().getCommittedPosition()))
+        .isFalse();
+  }
+
+  @Test
+  void uncomparedNodeReportsNoTrustedCopyOfItsShards() {
+    SimulatedNode source = nodes.getLast();
+    nodes.get(1).killProcess();
+    waitUntil(() -> hasPeerWithTrustedShards(nodes.getFirst()));
+    source.getProcess().setTaskDelay("verify", TIMEOUT);
+
+    commitUncomparedMark(source.getHeldNodeId());
+    waitUntil(() -> services.get(source).findRefusalReason().isPresent());
+
+    assertThat(hasPeerWithTrustedShards(nodes.getFirst())).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void removedNodeStaysUncomparedWithoutAnAlert(int versionNumber) {
+    int removedNodeId = 99;
+    commitUncomparedMark(removedNodeId);
+    VersionGate gate = nodes.getFirst().getProcess().getVersionGate();
+    gate.activateVersion(new ClusterVersion(versionNumber));
+
+    assertThat(runVerify(Optional.empty()).isConsistent()).isTrue();
+
+    assertThat(gate.isActive(ClusterVersion.SECOND)).isEqualTo(versionNumber == 2);
+    try (Snapshot snapshot = acquireStrictSnapshot(nodes.getFirst())) {
+      assertThat(listUncomparedNodeIds(snapshot)).containsExactly(removedNodeId);
+    }
+    assertThat(services.values()).noneMatch(VerifyService::hasMismatch);
+  }
+
+  @Test
+  void catalogReadThatPrecedesANewMarkDoesNotCommit() {
+    SimulatedNode coordinator = nodes.getFirst();
+    SimulatedNode wrong = nodes.getLast();
+    alterRows(wrong, List.of(createKey(1)), WRONG_VALUE);
+    nodes.get(1).getProcess().setTaskDelay("verify", Duration.ofSeconds(2));
+    CompletableFuture<VerifyReport> report = startVerify(Optional.empty());
+    simulation.runFor(Duration.ofSeconds(1));
+    wrong.killProcess();
+
+    // The last snapshot before the mark is still within the sequencer's conflict window.
+    Snapshot older = acquireStrictSnapshot(coordinator);
+    Snapshot newer = acquireStrictSnapshot(coordinator);
+    while (listUncomparedNodeIds(newer).isEmpty() && !report.isDone()) {
+      older.close();
+      older = newer;
+      simulation.runFor(Duration.ofMillis(20));
+      newer = acquireStrictSnapshot(coordinator);
+    }
+
+    assertThat(tryCommitAfterRead(coordinator, older, /* relationId= */ 1001)).isTrue();
+    assertThat(tryCommitAfterRead(coordinator, older, Catalog.RELATION_ID)).isFalse();
+    older.close();
+    newer.close();
+  }
+
+  private boolean tryCommitAfterRead(SimulatedNode node, Snapshot snapshot, long relationId) {
+    return simulation
+        .await(
+            node.runCommand(
+                core -> {
+                  var plan = new CommitPlan(snapshot);
+                  plan.addPointRead(KeyLayout.startKey(relationId).toByteArray());
+                  plan.addStoredWrite(new Mutation(Mutation.Kind.PUT, createKey(2), RIGHT_VALUE));
+                  var transaction = core.getOrigin().getSystemCommits().createTransaction();
+                  return transaction
+                      .commitWithoutLocks(plan)
+                      .whenComplete((_, _) -> transaction.release());
+                }))
+        .isPresent();
+  }
+
+  private Snapshot acquireStrictSnapshot(SimulatedNode node) {
+    return simulation.await(
+        node.runCommand(core -> core.getOrigin().getSystemCommits().acquireStrictSnapshot()));
+  }
+
+  private static List<Integer> listUncomparedNodeIds(Snapshot snapshot) {
+    return snapshot.getStoredView().readDisputes().uncomparedNodeIds();
+  }
+
+  private void commitUncomparedMark(int nodeId) {
+    commitMutation(Disputes.NONE.withUncomparedNodeIds(List.of(nodeId)).toMutation());
+  }
+
+  private boolean hasPeerWithTrustedShards(SimulatedNode node) {
+    Cursor cursor = node.getCore().getStore().findShardCursor(0).orElseThrow();
+    return simulation
+        .await(node.runCommand(core -> core.getLifecycle().findPeerPosition(cursor)))
+        .isPresent();
+  }
+
   private boolean canOpenSnapshot(SimulatedNode source) {
+    return canOpenSnapshot(source, SnapshotProtocol.OPEN_SNAPSHOT, LogPosition.ZERO);
+  }
+
+  private boolean canOpenSnapshot(
+      SimulatedNode source,
+      RpcMethod<SnapshotProtocol.OpenRequest, SnapshotProtocol.OpenResponse> method,
+      LogPosition minimumPosition) {
     SimulatedNode client = nodes.getFirst();
     return simulation.await(
         client.runCommand(
@@ -293,8 +414,8 @@ final class VerifySimulationTest {
                             .findMember(source.getHeldNodeId())
                             .orElseThrow()
                             .getPeerAddress(),
-                        SnapshotProtocol.OPEN_SNAPSHOT,
-                        new SnapshotProtocol.OpenRequest(0, LogPosition.ZERO),
+                        method,
+                        new SnapshotProtocol.OpenRequest(0, minimumPosition),
                         TIMEOUT)
                     .handle((_, failure) -> failure == null)));
   }
@@ -415,9 +536,7 @@ final class VerifySimulationTest {
 
   /** Returns the result of {@code reader}, or the reason of its failure. */
   private String readSnapshot(SimulatedNode node, Function<Snapshot, String> reader) {
-    try (Snapshot snapshot =
-        simulation.await(
-            node.runCommand(core -> core.getOrigin().getSystemCommits().acquireStrictSnapshot()))) {
+    try (Snapshot snapshot = acquireStrictSnapshot(node)) {
       return reader.apply(snapshot);
     } catch (TransactionException e) {
       return e.getReason().name();

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -67,6 +68,8 @@ public final class PeerShards {
   private final LocalShards localShards;
   private final ShardVerification verification;
   private volatile boolean areRowsInDoubt;
+  private volatile Function<LogPosition, CompletableFuture<Boolean>> doubtReader =
+      _ -> CompletableFuture.completedFuture(false);
 
   public PeerShards(
       JoinDependencies node,
@@ -90,6 +93,18 @@ public final class PeerShards {
 
   boolean areRowsInDoubt() {
     return areRowsInDoubt;
+  }
+
+  /**
+   * Sets what reads whether the rows are in doubt at or after a position, because {@link
+   * #setRowsInDoubt} lags behind the log. Callable on any thread.
+   */
+  public void setDoubtReader(Function<LogPosition, CompletableFuture<Boolean>> reader) {
+    doubtReader = reader;
+  }
+
+  CompletableFuture<Boolean> readDoubt(LogPosition minimumPosition) {
+    return doubtReader.apply(minimumPosition);
   }
 
   public ShardVerification getVerification() {

@@ -73,6 +73,7 @@ public final class ShardTransfers {
             context,
             isReady,
             peerShards::areRowsInDoubt,
+            peerShards::readDoubt,
             peerShards::canOfferShard,
             this::reportDamage);
     source.start();

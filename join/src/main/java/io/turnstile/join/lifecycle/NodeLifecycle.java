@@ -216,6 +216,11 @@ public final class NodeLifecycle {
     peerShards.setRowsInDoubt(areInDoubt);
   }
 
+  /** See {@link PeerShards#setDoubtReader}. */
+  public void setDoubtReader(Function<LogPosition, CompletableFuture<Boolean>> reader) {
+    peerShards.setDoubtReader(reader);
+  }
+
   /** Leaves the node's link to its commits for a few seconds. Callable on any thread. */
   public void pauseUploads() {
     transfers.pauseUploads();

@@ -58,6 +58,7 @@ final class DisputeMonitor {
         loop,
         request ->
             loadDisputes(request.minimumPosition().value()).thenApply(_ -> new RpcMethod.Empty()));
+    core.getLifecycle().setDoubtReader(position -> loadDisputes(position.value()));
     loop.execute(this::pollDisputes);
   }
 
@@ -85,8 +86,11 @@ final class DisputeMonitor {
         _ -> scheduleNextPoll.run());
   }
 
-  /** A node that does not serve keeps the last disputes that it has read. */
-  private CompletableFuture<Void> loadDisputes(long minimumPosition) {
+  /**
+   * Returns whether this node is uncompared at or after {@code minimumPosition}. A node that does
+   * not serve fails, and keeps the last disputes that it has read.
+   */
+  private CompletableFuture<Boolean> loadDisputes(long minimumPosition) {
     Optional<String> reason = core.getOrigin().getNotServingReason();
     if (reason.isPresent()) {
       return CompletableFuture.failedFuture(new IllegalStateException(reason.get()));
@@ -94,12 +98,14 @@ final class DisputeMonitor {
     return core.getOrigin()
         .getSystemCommits()
         .acquireSnapshot(minimumPosition)
-        .thenAcceptAsync(
+        .thenApplyAsync(
             snapshot -> {
               try (snapshot) {
                 disputes = snapshot.getStoredView().readDisputes();
               }
-              core.getLifecycle().setRowsInDoubt(findRefusalReason().isPresent());
+              boolean isUncompared = findRefusalReason().isPresent();
+              core.getLifecycle().setRowsInDoubt(isUncompared);
+              return isUncompared;
             },
             reader);
   }

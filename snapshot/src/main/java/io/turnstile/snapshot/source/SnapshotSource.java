@@ -1,6 +1,7 @@
 package io.turnstile.snapshot.source;
 
 import io.turnstile.log.Cursor;
+import io.turnstile.log.LogPosition;
 import io.turnstile.log.VoterEligibility;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.EventLoop;
@@ -42,12 +43,14 @@ public final class SnapshotSource {
   private static final Logger logger = LoggerFactory.getLogger(SnapshotSource.class);
   private static final Duration EXPIRY_PERIOD = Duration.ofMillis(500);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+  private static final String UNCOMPARED_MESSAGE = "verify has yet to compare the node's rows";
 
   private final CopyContext context;
   private final EventLoop loop;
   private final BooleanSupplier isReady;
   private final IntPredicate canOfferShard;
   private final BooleanSupplier areRowsInDoubt;
+  private final Function<LogPosition, CompletableFuture<Boolean>> doubtReader;
   private final Store.Listener damageListener;
   private final Path snapshotsDirectory;
 
@@ -59,6 +62,9 @@ public final class SnapshotSource {
   /**
    * Creates a source that has not started.
    *
+   * @param areRowsInDoubt can lag behind the applied log
+   * @param doubtReader tells whether the rows are in doubt at or after a position. It can fail if
+   *     the node does not serve.
    * @param canOfferShard tells, on the event loop, whether a shard may be copied even if the node
    *     does not serve
    * @param damageListener learns, on the event loop, of a shard that must be copied again
@@ -67,11 +73,13 @@ public final class SnapshotSource {
       CopyContext context,
       BooleanSupplier isReady,
       BooleanSupplier areRowsInDoubt,
+      Function<LogPosition, CompletableFuture<Boolean>> doubtReader,
       IntPredicate canOfferShard,
       Store.Listener damageListener) {
     this.canOfferShard = canOfferShard;
     this.isReady = isReady;
     this.areRowsInDoubt = areRowsInDoubt;
+    this.doubtReader = doubtReader;
     this.context = context;
     this.damageListener = damageListener;
     loop = context.getLoop();
@@ -98,11 +106,11 @@ public final class SnapshotSource {
         });
     Network network = transfer.network();
     network.register(
-        SnapshotProtocol.OPEN_SNAPSHOT, loop, request -> openSnapshot(request, getAppliedCursor()));
-    network.register(
-        SnapshotProtocol.OPEN_REPAIR_SNAPSHOT,
+        SnapshotProtocol.OPEN_SNAPSHOT,
         loop,
-        request -> openSnapshot(request, getOfferedCursor(request.shardIndex())));
+        request ->
+            openSnapshot(request, getAppliedCursor()).thenCompose(this::checkRowsAtCheckpoint));
+    network.register(SnapshotProtocol.OPEN_REPAIR_SNAPSHOT, loop, this::openRepairSnapshot);
     network.register(
         SnapshotProtocol.COMPARE_FILES,
         loop,
@@ -150,7 +158,7 @@ public final class SnapshotSource {
       throw new IllegalStateException("the node is not serving");
     }
     if (areRowsInDoubt.getAsBoolean()) {
-      throw new IllegalStateException("verify has yet to compare the node's rows");
+      throw new IllegalStateException(UNCOMPARED_MESSAGE);
     }
     if (context.isDiskSpaceLow()) {
       throw new IllegalStateException(
@@ -186,6 +194,28 @@ public final class SnapshotSource {
                     "the node has no intact shardIndex="
                         + shardIndex
                         + ", or is low on disk space"));
+  }
+
+  /** A node that does not serve can lack the shard that lists the uncompared nodes. */
+  private CompletableFuture<OpenResponse> openRepairSnapshot(OpenRequest request) {
+    CompletableFuture<OpenResponse> response =
+        openSnapshot(request, getOfferedCursor(request.shardIndex()));
+    return context.localNode().isServing()
+        ? response.thenCompose(this::checkRowsAtCheckpoint)
+        : response;
+  }
+
+  /** The checkpoint can be far ahead of what a lagging node had applied at the request. */
+  private CompletableFuture<OpenResponse> checkRowsAtCheckpoint(OpenResponse response) {
+    return doubtReader
+        .apply(response.manifest().cursor().position())
+        .thenApply(
+            areInDoubt -> {
+              if (areInDoubt) {
+                throw new IllegalStateException(UNCOMPARED_MESSAGE);
+              }
+              return response;
+            });
   }
 
   private CompletableFuture<OpenResponse> openSnapshot(OpenRequest request, Cursor appliedCursor) {
