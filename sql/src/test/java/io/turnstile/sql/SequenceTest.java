@@ -221,6 +221,7 @@ class SequenceTest {
   }
 
   @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void retriedRangeReservationDoesNotWaitForItsOwnProtection() {
     database.query("CREATE SEQUENCE s ORDER");
     TestTransactionManager manager = database.getTransactionManager();
@@ -238,7 +239,10 @@ class SequenceTest {
     manager.setCommitListener(commitCount::incrementAndGet);
 
     try (Transaction retry = manager.begin(new Freshness.Strict(), history).join()) {
+      // Another reservation can hold the counter's lock while it waits for the protection.
+      manager.areAllKeysLocked = true;
       database.query(retry, reservation);
+      manager.areAllKeysLocked = false;
       assertThat(commitCount).as("attempts of the reservation").hasValue(1);
       retry.commit().join();
     }

@@ -50,6 +50,9 @@ public final class TestTransactionManager implements TransactionManager, AutoClo
   /** Makes each commit with writes wait, as if another transaction had protected its keys. */
   volatile boolean areAllReadsProtected;
 
+  /** Makes each commit with writes wait, as if another transaction had locked its keys. */
+  volatile boolean areAllKeysLocked;
+
   /** Makes a transaction with a strict snapshot never begin on this thread, as in an outage. */
   final AtomicReference<Thread> disconnectedThread = new AtomicReference<>();
 
@@ -227,6 +230,7 @@ public final class TestTransactionManager implements TransactionManager, AutoClo
     private CompletableFuture<?> lastRestart = CompletableFuture.completedFuture(null);
     private Optional<?> lockTimeout = Optional.empty();
     private boolean shouldIgnoreReadProtections;
+    private boolean shouldIgnoreKeyLocks;
     private boolean hasWritten;
     private boolean isClosed;
     private int openObjectCount;
@@ -308,7 +312,11 @@ public final class TestTransactionManager implements TransactionManager, AutoClo
         case "setIdle" -> idlePeriodCount.incrementAndGet();
         case "getLastCall" -> lastCallRequestCount.incrementAndGet();
         case "setLockTimeout" -> lockTimeout = (Optional<?>) arguments[0];
-        case "ignoreReadProtections", "ignoreAllLocks" -> shouldIgnoreReadProtections = true;
+        case "ignoreReadProtections" -> shouldIgnoreReadProtections = true;
+        case "ignoreAllLocks" -> {
+          shouldIgnoreReadProtections = true;
+          shouldIgnoreKeyLocks = true;
+        }
         case "cancelLockWait" -> lockWaitEnd.complete(null);
         default -> {}
       }
@@ -325,7 +333,8 @@ public final class TestTransactionManager implements TransactionManager, AutoClo
         listener.run();
       }
       if (!isNextCommitBlocked.getAndSet(false)
-          && (!areAllReadsProtected || shouldIgnoreReadProtections)) {
+          && (!areAllReadsProtected || shouldIgnoreReadProtections)
+          && (!areAllKeysLocked || shouldIgnoreKeyLocks)) {
         CompletableFuture<Void> delay = commitDelay;
         return delay.isDone()
             ? transaction.commit()
