@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.turnstile.sql.catalog.InternalTransactions;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
 import org.junit.jupiter.api.AutoClose;
@@ -149,6 +150,50 @@ AND true                     | 0, 1, 'free' | false
       } else {
         commit(buyer);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+"""
+hall = (SELECT max(id) FROM receipt)                    | 1 | true
+hall = (SELECT max(id) FROM receipt)                    | 2 | false
+hall + 0 = (SELECT max(id) FROM receipt)                | 1 | true
+hall + 0 = (SELECT max(id) FROM receipt)                | 2 | false
+hall = 1 OR NOT EXISTS (SELECT FROM receipt) AND id < 0 | 1 | true
+hall = 1 OR hall = (SELECT max(id) + 1 FROM receipt)    | 2 | true
+hall + 0 IN (SELECT id FROM receipt)                    | 1 | true
+hall + 0 = ANY (ARRAY(SELECT id FROM receipt))          | 1 | true
+hall + 0 <= ALL (SELECT id FROM receipt)                | 1 | true
+hall = (SELECT id FROM receipt WHERE id = seat.hall)    | 1 | true
+""")
+  void conditionWithASubqueryConflictsWithAMatchingRow(
+      String condition, int hall, boolean isConflict) {
+    assertThat(commitBesideEarlierSeat(condition, hall)).isEqualTo(isConflict ? "40001" : "");
+  }
+
+  @Test
+  void conditionWithACorrelatedSubqueryConflictsWithNoOtherRow() {
+    String sqlState =
+        commitBesideEarlierSeat("hall = (SELECT id FROM receipt WHERE id = seat.hall)", 2);
+    assertThat(sqlState).isIn("", "40001");
+    KnownIssue.expectFailure(() -> assertThat(sqlState).isEmpty());
+  }
+
+  /** Returns the SQLSTATE of a buyer's commit that follows an insertion before its seat. */
+  private String commitBesideEarlierSeat(String condition, int hall) {
+    database.query("DROP INDEX seat_hall_idx");
+    database.query("INSERT INTO receipt VALUES (1)");
+    try (var buyer = new TestSession(database)) {
+      buyer.execute("BEGIN");
+      String claim =
+          "SELECT id FROM seat WHERE " + condition + " ORDER BY id LIMIT 1" + SKIP_LOCKED;
+      assertThat(buyer.execute(claim).formatRows()).isEqualTo("1");
+      buyer.execute("DELETE FROM seat WHERE id = 1");
+      database.query("INSERT INTO seat VALUES (0, %d)".formatted(hall));
+      return buyer.tryExecute("COMMIT").sqlState();
     }
   }
 

@@ -23,8 +23,10 @@ import org.jspecify.annotations.Nullable;
  * that the sequencer has reported as locked are exempt. See journal/skip-locked-phantoms.md.
  *
  * @param output that of the scans of the locked table
- * @param conditions those of the query's conditions that read nothing but a row of that table
- * @param rowSortKeys the first of the query's {@code sortKeyCount} sort keys, as far as they do so
+ * @param conditions those of the query's conditions that read nothing but a row of that table and
+ *     subqueries
+ * @param rowSortKeys the first of the query's {@code sortKeyCount} sort keys, as far as they read
+ *     only the row
  */
 public record PhantomCheck(
     TableScan.Output output,

@@ -48,6 +48,15 @@ public record ResultCache(int slot, int[] dependencySlots) {
     return result;
   }
 
+  /**
+   * Returns the result if it has been computed and depends on no outer value, and otherwise null.
+   */
+  @Nullable Object findConstantResult(Frame frame) {
+    return dependencySlots.length == 0 && frame.getSlots()[slot] instanceof Entry entry
+        ? entry.result
+        : null;
+  }
+
   boolean hasError(Frame frame) {
     return frame.getSlots()[slot] instanceof Entry entry && entry.result instanceof DeferredError;
   }

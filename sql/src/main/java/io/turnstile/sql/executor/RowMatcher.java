@@ -3,14 +3,20 @@ package io.turnstile.sql.executor;
 import io.turnstile.log.Hashes;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.encoding.IndexCodec;
+import io.turnstile.sql.executor.SubqueryExpressions.Subplan;
+import io.turnstile.sql.executor.SubqueryExpressions.SubplanKind;
 import io.turnstile.sql.expression.Expression;
 import io.turnstile.sql.expression.Frame;
 import io.turnstile.sql.expression.Leaves;
 import io.turnstile.transaction.RowFilter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -23,6 +29,13 @@ import org.jspecify.annotations.Nullable;
 final class RowMatcher {
   private final PhantomCheck check;
   private final Frame frame;
+  private final List<Expression> conditions;
+
+  /**
+   * The results of the subqueries in {@link #conditions}, whose reads the transaction validates.
+   */
+  private final Map<ResultCache, Optional<?>> subqueryResults = new HashMap<>(2);
+
   private final List<Expression> keyExpressions;
   private final Comparator<@Nullable Object[]> comparator;
   private final int[] constantSlots;
@@ -37,10 +50,16 @@ final class RowMatcher {
   RowMatcher(PhantomCheck check, Frame statementFrame) {
     this.check = check;
     frame = statementFrame.createBackgroundFrame();
+    conditions = new ArrayList<>();
+    for (Expression condition : check.conditions()) {
+      if (tryCopySubqueryResults(condition, statementFrame, subqueryResults)) {
+        conditions.add(condition);
+      }
+    }
     keyExpressions = check.rowSortKeys().stream().map(Sort.Key::expression).toList();
     comparator = Sort.createComparator(frame, check.rowSortKeys(), 0);
     constantSlots =
-        Stream.concat(check.conditions().stream(), keyExpressions.stream())
+        Stream.concat(conditions.stream(), keyExpressions.stream())
             .flatMapToInt(RowMatcher::listConstantSlots)
             .toArray();
     constants = statementFrame.saveSlots(constantSlots);
@@ -78,7 +97,7 @@ final class RowMatcher {
   synchronized boolean canMatch(byte[] key, byte[] value) {
     try (frame) {
       loadRow(key, value);
-      return StreamingOperators.Filter.isMatch(check.conditions(), frame) && canPrecedeLastRow();
+      return StreamingOperators.Filter.isMatch(conditions, frame) && canPrecedeLastRow();
     } catch (SqlException | IllegalStateException _) {
       // The row has invalid data, or a condition reads a setting.
       return true;
@@ -125,7 +144,27 @@ final class RowMatcher {
   private void loadRow(byte[] key, byte[] value) {
     TableScan.Output output = check.output();
     frame.restoreSlots(constantSlots, constants);
+    subqueryResults.forEach(
+        (cache, result) -> {
+          var _ = cache.getResult(frame, _ -> result);
+        });
     output.codec().decodeRow(key, value, output.isNeeded(), frame.getSlots(), output.firstSlot());
+  }
+
+  /** Returns false if {@code expression} has a subquery whose result is not one known value. */
+  private static boolean tryCopySubqueryResults(
+      Expression expression, Frame statementFrame, Map<ResultCache, Optional<?>> results) {
+    if (!(expression instanceof Subplan subplan)) {
+      return expression.operands().stream()
+          .allMatch(operand -> tryCopySubqueryResults(operand, statementFrame, results));
+    }
+    if (subplan.kind() != SubplanKind.ARRAY
+        && subplan.query().outerSlots().isEmpty()
+        && subplan.cache().findConstantResult(statementFrame) instanceof Optional<?> result) {
+      results.put(subplan.cache(), result);
+      return true;
+    }
+    return false;
   }
 
   private static long hashKey(byte[] key) {

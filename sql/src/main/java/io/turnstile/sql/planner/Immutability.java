@@ -35,13 +35,16 @@ final class Immutability {
   }
 
   /** Returns whether {@code expression} reads through its transaction. */
-  static boolean readsTables(Expression expression) {
+  static boolean readsTables(Expression expression, boolean includesSubqueries) {
     return switch (expression) {
       case Operations.Call call
           when call.function().body() instanceof ScalarFunction.ZoneRulesBody ->
           true;
-      case Operations.SequenceCall _, CatalogCall _, SubqueryExpressions.Subplan _ -> true;
-      default -> expression.operands().stream().anyMatch(Immutability::readsTables);
+      case Operations.SequenceCall _, CatalogCall _ -> true;
+      case SubqueryExpressions.Subplan _ -> includesSubqueries;
+      default ->
+          expression.operands().stream()
+              .anyMatch(operand -> readsTables(operand, includesSubqueries));
     };
   }
 

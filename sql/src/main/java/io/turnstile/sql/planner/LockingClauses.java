@@ -77,9 +77,11 @@ final class LockingClauses {
                 new PhantomCheck(
                     table.createOutput(),
                     tree.conjuncts().stream()
-                        .filter(condition -> readsOnlyRow(condition, table))
+                        .filter(condition -> readsOnlyRow(condition, table, true))
                         .toList(),
-                    order.stream().takeWhile(key -> readsOnlyRow(key.expression(), table)).toList(),
+                    order.stream()
+                        .takeWhile(key -> readsOnlyRow(key.expression(), table, false))
+                        .toList(),
                     order.size()));
   }
 
@@ -87,9 +89,10 @@ final class LockingClauses {
     return expression instanceof Operations.Call call && call.function().name().equals("random");
   }
 
-  private static boolean readsOnlyRow(Expression expression, TableSource table) {
+  private static boolean readsOnlyRow(
+      Expression expression, TableSource table, boolean allowsSubqueries) {
     return !expression.isVolatile()
-        && !Immutability.readsTables(expression)
+        && !Immutability.readsTables(expression, !allowsSubqueries)
         && expression.getSlots().stream().allMatch(table.getSlots()::get);
   }
 
