@@ -1,6 +1,7 @@
 package io.turnstile.backup;
 
 import io.turnstile.backup.BackupException.Kind;
+import io.turnstile.changefeed.slot.SlotUsage;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.RetentionSlot;
 import io.turnstile.log.SlotCursor;
@@ -85,7 +86,7 @@ public final class SlotAdministrator implements AutoCloseable {
 
   /**
    * Fails if the slot is absent, or if the cluster or a running archiver would create it again.
-   * Drops a feed's slot only without a majority, when SQL cannot.
+   * Drops a feed's slot only without a majority, when SQL cannot, and only without a consumer.
    */
   public void dropSlot(String name) {
     List<RetentionSlot> slots;
@@ -96,7 +97,8 @@ public final class SlotAdministrator implements AutoCloseable {
           RetentionSlot.findSlot(fetchNewestSlots(), name).stream()
               .filter(slot -> slot.kind() == RetentionSlot.Kind.FEED)
               .toList();
-      if (dropOnEachNode(feedSlots, e).isEmpty()) {
+      if (feedSlots.stream().anyMatch(this::hasConsumer)
+          || dropOnEachNode(feedSlots, e).isEmpty()) {
         throw createInUseError(name);
       }
       return;
@@ -123,6 +125,10 @@ public final class SlotAdministrator implements AutoCloseable {
     if (dropStoppedSlots(List.of(slot)).isEmpty()) {
       throw createInUseError(name);
     }
+  }
+
+  private boolean hasConsumer(RetentionSlot slot) {
+    return SlotUsage.checkInUse(cluster.network(), cluster.listMemberAddresses(), slot).join();
   }
 
   private static BackupException createInUseError(String name) {

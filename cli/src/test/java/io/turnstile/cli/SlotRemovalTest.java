@@ -60,6 +60,25 @@ final class SlotRemovalTest {
             !testCluster.runClientCommand("log", "slots").assertSuccess().contains("feed-orders"));
   }
 
+  @Test
+  void dropSlotKeepsAFeedWhoseConsumerIsConnected() throws Exception {
+    startWithSlot(NodeOptions.NONE);
+    executeSql("CREATE PUBLICATION orders FOR ALL TABLES");
+    cluster.waitUntilServing(cluster.addNodes(1, NodeOptions.NONE), TIMEOUT);
+    testCluster.waitUntilAllVote();
+    try (var consumer = new FeedClient(cluster.getJdbcUrl(cluster.getNode(0)))) {
+      consumer.startStream("orders", "orders", 0);
+      cluster.getNode(1).kill();
+
+      CommandResult refusal = testCluster.runClientCommand("log", "drop-slot", "feed-orders");
+
+      assertThat(refusal.output()).contains("slot feed-orders is in use");
+      testCluster.restart(cluster.getNode(1));
+      assertThat(testCluster.runClientCommand("log", "slots").assertSuccess())
+          .contains("feed-orders");
+    }
+  }
+
   private void startWithSlot(NodeOptions release) throws Exception {
     cluster = testCluster.create(2, 2);
     cluster.waitUntilServing(cluster.addNodes(1, release), TIMEOUT);

@@ -6,6 +6,8 @@ import io.turnstile.log.Membership;
 import io.turnstile.log.RetentionSlot;
 import io.turnstile.runtime.Futures;
 import io.turnstile.sql.replication.ReplicationSlots;
+import io.turnstile.transport.Address;
+import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
 import io.turnstile.transport.TrafficClass;
 import java.time.Duration;
@@ -20,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param isComplete whether every member that can have log has answered
  */
-record SlotUsage(List<NodeReport> reports, boolean isComplete) {
+public record SlotUsage(List<NodeReport> reports, boolean isComplete) {
   /**
    * A connection that has acquired a slot, or is doing so.
    *
@@ -41,11 +43,7 @@ record SlotUsage(List<NodeReport> reports, boolean isComplete) {
     return Futures.collectAll(
             members.stream()
                 .filter(Member::isLive)
-                .map(
-                    member ->
-                        node.network()
-                            .call(member.getPeerAddress(), DESCRIBE, new RpcMethod.Empty(), TIMEOUT)
-                            .handle((report, _) -> Optional.ofNullable(report)))
+                .map(member -> fetchReport(node.network(), member.getPeerAddress()))
                 .toList())
         .thenApply(
             answers -> {
@@ -53,6 +51,28 @@ record SlotUsage(List<NodeReport> reports, boolean isComplete) {
               answers.forEach(answer -> answer.ifPresent(reports::add));
               return new SlotUsage(reports, reports.size() > members.size());
             });
+  }
+
+  /** Completes with whether one of {@code addresses} streams {@code slot} to a live consumer. */
+  public static CompletableFuture<Boolean> checkInUse(
+      Network network, List<Address> addresses, RetentionSlot slot) {
+    return Futures.collectAll(
+            addresses.stream().map(address -> fetchReport(network, address)).toList())
+        .thenApply(
+            answers ->
+                new SlotUsage(
+                        answers.stream().flatMap(Optional::stream).toList(),
+                        /* isComplete= */ false)
+                    .findOwner(slot)
+                    .filter(owner -> !owner.isSilent())
+                    .isPresent());
+  }
+
+  private static CompletableFuture<Optional<NodeReport>> fetchReport(
+      Network network, Address address) {
+    return network
+        .call(address, DESCRIBE, new RpcMethod.Empty(), TIMEOUT)
+        .handle((report, _) -> Optional.ofNullable(report));
   }
 
   Optional<Owner> findOwner(RetentionSlot slot) {
