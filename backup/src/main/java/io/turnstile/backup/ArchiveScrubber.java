@@ -113,7 +113,7 @@ final class ArchiveScrubber {
       throw new BackupException(
           Kind.MISMATCH,
           e.getMessage()
-              + ", so no restore can pass it. Put an intact copy at that path, or run 'turnstile log prune' with a later backup, and repeat the command. Otherwise archive to a new directory, and then take a backup");
+              + ", so no restore can pass it. Put an intact copy at that path, or run 'turnstile log prune' with a later backup, and repeat the command. The archive must already contain that backup's position, unless a whole earlier part is lost. Otherwise archive to a new directory, and then take a backup");
     }
   }
 }

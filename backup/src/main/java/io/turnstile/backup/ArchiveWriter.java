@@ -292,6 +292,11 @@ public final class ArchiveWriter implements AutoCloseable {
       return;
     }
     if (oldest != null && oldest.getStart().isAfter(getEnd().position())) {
+      for (Source outdated : listReplayingSources(members)) {
+        if (copyKeptBatches(outdated, oldest.log().bounds().start())) {
+          return;
+        }
+      }
       handlePossibleGap(
           oldest, members.unreachableAddresses(), listReplayingSources(members), shouldWait);
     } else {
@@ -299,6 +304,39 @@ public final class ArchiveWriter implements AutoCloseable {
           "no member with the archive's history answers: " + sources.getLastFailure(), shouldWait);
     }
     LockSupport.parkNanos(REPORT_INTERVAL.toNanos());
+  }
+
+  /**
+   * Appends batches before {@code keptCursor}, which is of the newest history, and returns whether
+   * there were any. Hashes are chained, so if the log of {@code outdated} contains that cursor, no
+   * recovery has discarded what precedes it.
+   */
+  private boolean copyKeptBatches(Source outdated, Cursor keptCursor) {
+    try {
+      if (!outdated.log().bounds().end().equals(keptCursor)
+          && fetchBatches(outdated, keptCursor).isEmpty()) {
+        return false;
+      }
+      List<Batch> batches =
+          fetchBatches(outdated, getEnd()).stream()
+              .takeWhile(batch -> !batch.getEndCursor().position().isAfter(keptCursor.position()))
+              .toList();
+      batches.forEach(tableNames::addBatch);
+      tableNames.writeIfChanged();
+      appendBatches(batches);
+      return !batches.isEmpty();
+    } catch (CompletionException e) {
+      logChange(String.valueOf(Futures.unwrapFailure(e).getMessage()));
+      return false;
+    }
+  }
+
+  /** Returns no batch if {@code source} cannot continue {@code cursor}. */
+  private List<Batch> fetchBatches(Source source, Cursor cursor) {
+    return sources.waitForResponse(source, LogCopier.startFetch(network, source.address(), cursor))
+            instanceof ChangeLog.ReadResult.Batches(List<Batch> batches)
+        ? batches
+        : List.of();
   }
 
   /** Returns the members that may continue the archive once they have replayed the recovery. */
@@ -330,7 +368,7 @@ public final class ArchiveWriter implements AutoCloseable {
       boolean shouldWait) {
     if (!replayingSources.isEmpty()) {
       String message =
-          "the members at addresses=%s may have the log that continues the archive, which ends at position=%s, but have not replayed the forced recovery yet. Wait until they serve, or remove them if they cannot rejoin"
+          "the members at addresses=%s may have the log that continues the archive, which ends at position=%s, but have not replayed the forced recovery yet. Wait until they serve. If they cannot rejoin, run 'turnstile log release', and archive to a new directory"
               .formatted(
                   replayingSources.stream().map(Source::address).toList(), getEnd().position());
       if (!shouldWait && !isReplayAdvancing(replayingSources)) {

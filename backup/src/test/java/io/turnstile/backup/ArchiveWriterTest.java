@@ -192,6 +192,21 @@ final class ArchiveWriterTest {
   }
 
   @Test
+  void readsOnlyKeptBatchesFromAMemberWhoseLogEndIsDiscarded() {
+    StubMember survivor = addMember(original.subList(0, 3));
+    archiveOnce(survivor.batches);
+    survivor.batches = recovered.subList(12, 30);
+    addMember(original);
+    // The survivor's log begins after the recovery, so nothing shows which batches it has kept.
+    survivor.runAfterReports(5, () -> survivor.batches = recovered.subList(7, 30));
+
+    archiveOnce(recovered);
+
+    assertArchiveHas(recovered);
+    assertThat(openArchive().listPartDirectories()).hasSize(1);
+  }
+
+  @Test
   void reportsAGapIfTheReplayingMemberLacksTheNextRecordToo() {
     addReplicaBeforeRecovery(original.subList(0, 5)).batches = original.subList(6, 8);
     assertArchivingFails(recovered, Kind.MISMATCH, "the archive has a gap");

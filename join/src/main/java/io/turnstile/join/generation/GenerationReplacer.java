@@ -320,12 +320,13 @@ public final class GenerationReplacer {
 
   /**
    * Keeps the only log that continues an archive or a feed, until every member has answered that it
-   * cannot continue that log. A voter does not wait if the cluster cannot commit without it.
+   * cannot continue that log. A diverged log is kept until the archiver has read it. A voter does
+   * not wait if the cluster cannot commit without it.
    */
   private void installUnlessLogIsNeeded() {
+    boolean hasDiverged = findLoss().filter(Tail.Loss::hasDiverged).isPresent();
     if (lostTail == null
-        || lostTail.loss().hasDiverged()
-        || !(lostTail.hadSilentPeer() || hasSilentPeer())
+        || !(hasDiverged || lostTail.hadSilentPeer() || hasSilentPeer())
         || !haveOtherVotersQuorum()) {
       installSuccessor();
       return;
@@ -338,10 +339,15 @@ public final class GenerationReplacer {
             installSuccessor();
             return;
           }
-          logger.warn(
-              "Keeping the log, which an archive or a feed has not read, because a member that is down may continue it. Start that member, run the slot's reader, or drop the slot");
-          if (!isTailRunning) {
-            startTail();
+          if (hasDiverged) {
+            logger.warn(
+                "Keeping the log, whose end a forced recovery has discarded, because no voter has its earlier part, which an archive has not read. Run 'turnstile log archive', or give up that log with 'turnstile log release'");
+          } else {
+            logger.warn(
+                "Keeping the log, which an archive or a feed has not read, because a member that is down may continue it. Start that member, run the slot's reader, or drop the slot");
+            if (!isTailRunning) {
+              startTail();
+            }
           }
           steps.runStepAfter(
               SILENT_PEER_INTERVAL, Optional.ofNullable(builder).orElseThrow()::start);

@@ -3,10 +3,13 @@ package io.turnstile.server.retention;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.CommitPoint;
 import io.turnstile.log.ConsensusLog;
+import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.Membership;
 import io.turnstile.log.RetentionSlot;
 import io.turnstile.log.SlotCursor;
 import io.turnstile.log.Terms;
+import io.turnstile.replication.LogReader;
 import io.turnstile.replication.MembershipView;
 import io.turnstile.runtime.Environment;
 import io.turnstile.runtime.EventLoop;
@@ -31,7 +34,9 @@ import java.util.function.BooleanSupplier;
  */
 public final class RetentionService {
   private static final Duration UPDATE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
 
+  private final Network network;
   private final EventLoop eventLoop;
   private final ConsensusLog changeLog;
   private final MembershipView membershipView;
@@ -58,6 +63,7 @@ public final class RetentionService {
       SequencerClient sequencerClient,
       BooleanSupplier isLeading,
       Path dataDirectory) {
+    this.network = network;
     this.changeLog = changeLog;
     this.membershipView = membershipView;
     this.sequencerClient = sequencerClient;
@@ -160,8 +166,52 @@ public final class RetentionService {
   public CompletableFuture<Boolean> checkUnarchivedLog(List<Address> peerAddresses) {
     return hasUnarchivedLog()
         ? Futures.collectAll(peerAddresses.stream().map(membershipView::refreshFrom).toList())
-            .thenApply(_ -> hasUnarchivedLog())
+            .thenCompose(_ -> checkUnarchivedLogInCurrentView())
         : CompletableFuture.completedFuture(false);
+  }
+
+  /**
+   * A log whose end a recovery has discarded cannot be replayed, so its node waits for the
+   * archiver. That is worth it only for kept batches that no voter has.
+   */
+  private CompletableFuture<Boolean> checkUnarchivedLogInCurrentView() {
+    Membership view = membershipView.getMembership().orElse(null);
+    SlotCursor end = SlotCursor.of(changeLog.getCommitPoint());
+    if (view == null || !end.isInDoubt(view)) {
+      return CompletableFuture.completedFuture(hasUnarchivedLog());
+    }
+    LogPosition keptPosition = getUnreadPosition(end);
+    return Futures.collectAll(
+            listUsableSlots().stream()
+                .filter(slot -> !slot.isForMember())
+                .map(RetentionSlot::cursor)
+                .filter(
+                    cursor ->
+                        cursor.recoveryCount() <= end.recoveryCount()
+                            && cursor.position().isBefore(keptPosition))
+                .map(cursor -> checkAnyVoterContinues(view, cursor))
+                .toList())
+        .thenApply(answers -> answers.contains(false));
+  }
+
+  /** Asks only voters, because another member can be about to replace its log too. */
+  private CompletableFuture<Boolean> checkAnyVoterContinues(Membership view, SlotCursor cursor) {
+    if (cursor.hash().isEmpty()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    var request =
+        new LogReader.Request(
+            new Cursor(view.clusterId(), cursor.position(), cursor.hash().get()), 0);
+    return Futures.collectAll(
+            view.members().stream()
+                .filter(member -> member.isVoter() && member.nodeId() != nodeId)
+                .map(
+                    voter ->
+                        network
+                            .call(voter.getPeerAddress(), LogReader.READ, request, READ_TIMEOUT)
+                            .handle((result, _) -> result instanceof ChangeLog.ReadResult.Batches))
+                .toList())
+        .thenApply(answers -> answers.contains(true));
   }
 
   private boolean hasUnarchivedLog() {
