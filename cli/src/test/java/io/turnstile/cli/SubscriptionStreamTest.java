@@ -143,6 +143,30 @@ final class SubscriptionStreamTest {
     assertThat(query(pair.target(), "TABLE u ORDER BY id")).containsExactly("1|9|0", "2|1|0");
   }
 
+  /** The stream repeats the root's description before the first change of each partition. */
+  @Test
+  void appliesAnUpdateOfManyPartitionsWithoutAKey() throws Exception {
+    pair.executeOnSource(
+        """
+        CREATE TABLE u (id int, n int) PARTITION BY RANGE (id); ALTER TABLE u REPLICA IDENTITY FULL;
+        DO $$BEGIN FOR i IN 0..364 LOOP
+          EXECUTE format('CREATE TABLE u%s PARTITION OF u FOR VALUES FROM (%s) TO (%s)',
+            i, i * 100, i * 100 + 100);
+          EXECUTE format('ALTER TABLE u%s REPLICA IDENTITY FULL', i);
+        END LOOP; END$$;
+        INSERT INTO u SELECT generate_series(0, 36499), 0;
+        ALTER PUBLICATION p SET (publish_via_partition_root)""");
+    pair.executeOnTarget("CREATE TABLE u (id int, n int)");
+    subscribe();
+    pair.executeOnSource("UPDATE u SET n = 1 WHERE id % 100 < 4");
+    pair.waitUntil(
+        "the update is decided",
+        () ->
+            pair.readError().startsWith("53200")
+                || !query(pair.target(), "SELECT FROM u WHERE n = 1").isEmpty());
+    pair.assertEqualRows("SELECT n, count(*), sum(id) FROM u GROUP BY n");
+  }
+
   /** Leaves the target's table {@code u} empty. */
   private void subscribeToPartitionedTable(String partitionChange) throws Exception {
     pair.executeOnSource(

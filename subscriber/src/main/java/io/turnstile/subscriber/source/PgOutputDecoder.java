@@ -101,7 +101,8 @@ final class PgOutputDecoder {
         widerRootOids.contains(Integer.toUnsignedLong(oid))
             ? ReplicaIdentity.Kind.ROOT_INDEX
             : ReplicaIdentity.Kind.INDEX;
-    relationsByOid.put(
+    // Each partition repeats its root's description, and each new instance gets its own writer.
+    relationsByOid.merge(
         oid,
         new Change.Relation(
             Integer.toUnsignedLong(oid),
@@ -109,7 +110,8 @@ final class PgOutputDecoder {
             name,
             columnNames,
             new ReplicaIdentity(
-                identityColumnNames, isFull ? ReplicaIdentity.Kind.FULL : indexKind)));
+                identityColumnNames, isFull ? ReplicaIdentity.Kind.FULL : indexKind)),
+        (old, described) -> old.equals(described) ? old : described);
   }
 
   private void decodeRowChange(Operation operation, ByteBuffer message) {
