@@ -57,3 +57,11 @@ only the ratios mean anything. No run refused a write, and `hot-event` reported 
 more if its snapshot moves; the shares were not measured. The sale had 4 refused submissions instead of 6. A block that claims the first job of a queue
 now gets `40001` if an earlier job is committed meanwhile, where PostgreSQL aborts only on a cycle. A sorted cursor scans its input again for each
 fetch once its transaction's snapshot has moved.
+
+On an idle 32-core machine, three local nodes with TLS and 64 closed-loop clients each gave these rates. Each is the median of seven seconds after a
+warm-up, in alternating runs without the history check.
+
+| Writes a second | 0.4.0 (2305b3e8) | 86dab23b |
+|---|---|---|
+| `hot-event` | 20,800; 21,100; 20,600 | 9,200; 9,700; 9,700 |
+| `sale` | 42,100; 41,400; 42,200 | 40,600; 42,800; 41,600 |
