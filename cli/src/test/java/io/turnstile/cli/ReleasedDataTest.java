@@ -61,6 +61,7 @@ final class ReleasedDataTest {
     extractArchive("backup");
     try (var _ = reserveRecordedPorts();
         LocalCluster cluster = createCluster(recordedBasePort)) {
+      deleteVoterMarks(cluster);
       startNodes(cluster);
       restoreBackup(cluster.planNode(3), "--replica");
       cluster.waitUntilServing(cluster.addNodes(1, NodeOptions.NONE), TIMEOUT);
@@ -82,6 +83,7 @@ final class ReleasedDataTest {
     extractArchive("killed");
     try (var _ = reserveRecordedPorts();
         LocalCluster cluster = createCluster(recordedBasePort)) {
+      deleteVoterMarks(cluster);
       startNodes(cluster);
       checkRows(cluster, "killed");
       boolean hasOldIndexes = !listSchemaReleases().contains("0.4.0");
@@ -150,6 +152,13 @@ final class ReleasedDataTest {
 
   private LocalCluster createCluster(int basePort) throws IOException {
     return LocalCluster.create(directory, new LocalCluster.Settings(basePort, true, START_FLAGS));
+  }
+
+  /** Another run of these disks on this machine has left marks, by which they would be old. */
+  private static void deleteVoterMarks(LocalCluster cluster) throws IOException {
+    for (LocalNode node : cluster.getNodes()) {
+      Files.deleteIfExists(TestCluster.getVoterMarkPath(node));
+    }
   }
 
   private static void startNodes(LocalCluster cluster) throws Exception {

@@ -3,13 +3,8 @@ package io.turnstile.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.cli.TestCluster.CommandResult;
-import io.turnstile.membership.identity.OfflineIdentity;
-import io.turnstile.runtime.SystemDisk;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -48,14 +43,8 @@ final class RestartBesideDeadVoterTest {
     assertThat(cluster.listMemberIds(0, member -> member.voter())).hasSize(3);
   }
 
-  /** Has the effect of a reboot. The disk ID follows the identity file's format version. */
+  /** Has the effect of a reboot. */
   private void deleteVoterMark(int nodeIndex) throws IOException {
-    Path identity =
-        OfflineIdentity.listPaths(new SystemDisk(), cluster.getNode(nodeIndex).getDataDirectory())
-            .getFirst();
-    ByteBuffer contents = ByteBuffer.wrap(Files.readAllBytes(identity)).position(Integer.BYTES);
-    var diskId = new UUID(contents.getLong(), contents.getLong());
-    Files.delete(
-        Path.of("/dev/shm", "turnstile-" + System.getProperty("user.name"), diskId + ".mark"));
+    Files.delete(TestCluster.getVoterMarkPath(cluster.getNode(nodeIndex)));
   }
 }

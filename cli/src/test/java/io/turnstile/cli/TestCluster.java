@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.turnstile.cli.LocalCluster.NodeOptions;
+import io.turnstile.membership.identity.OfflineIdentity;
 import io.turnstile.runtime.SystemDisk;
 import io.turnstile.server.NodeStatus;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -268,5 +271,13 @@ public final class TestCluster implements AfterEachCallback {
           .isNegative();
       Thread.sleep(10);
     }
+  }
+
+  /** Returns the mark in shared memory. The disk ID follows the identity file's format version. */
+  static Path getVoterMarkPath(LocalNode node) throws IOException {
+    Path identity = OfflineIdentity.listPaths(new SystemDisk(), node.getDataDirectory()).getFirst();
+    ByteBuffer contents = ByteBuffer.wrap(Files.readAllBytes(identity)).position(Integer.BYTES);
+    var diskId = new UUID(contents.getLong(), contents.getLong());
+    return Path.of("/dev/shm", "turnstile-" + System.getProperty("user.name"), diskId + ".mark");
   }
 }
