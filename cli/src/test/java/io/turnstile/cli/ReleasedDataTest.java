@@ -236,7 +236,7 @@ final class ReleasedDataTest {
     if (listSchemaReleases().contains("0.4.0")) {
       try (var feed = new FeedClient(cluster.getJdbcUrl(cluster.getNode(0)))) {
         feed.startStream("invoice_consumer", "invoice_feed", 0);
-        assertThat(feed.readChanges()).hasSize(3).last().asString().contains("Ünïcode", "1198");
+        assertThat(feed.readChanges()).hasSize(3).last().asString().contains("Ünïcode", "=999");
       }
     }
   }
