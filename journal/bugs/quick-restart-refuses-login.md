@@ -10,5 +10,4 @@ until five checks have failed, which takes 2.5 s. If it listens again before tha
 **No fix yet.** Untried options: a drain that lasts at least one check interval, or `fastinter` in `deploy/haproxy.cfg`, which would also end
 sessions after shorter stalls.
 
-**Test.** None shows it reliably. `ReleaseUpgradeTest` required that nothing fails, and now tolerates this refusal of a login, which is weaker.
-Restore its `isEmpty()` with the fix. `RollingUpgradeTest` tolerates none.
+**Test.** None shows it reliably. `ReleaseUpgradeTest` and `RollingUpgradeTest` tolerate no such refusal, so this bug can fail either.

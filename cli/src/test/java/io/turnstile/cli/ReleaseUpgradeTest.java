@@ -84,13 +84,7 @@ final class ReleaseUpgradeTest {
         load.waitUntilWritesCommit();
 
         writers.close();
-        // A starting node can refuse a login; see journal/bugs/quick-restart-refuses-login.md.
-        assertThat(writers.listFailures())
-            .as("no statement fails")
-            .allMatch(
-                failure ->
-                    failure.rowId() == 0
-                        && failure.cause().getMessage().contains("not serving yet"));
+        assertThat(writers.listFailures()).isEmpty();
         List<SqlEndpoint> endpoints = new ArrayList<>();
         for (LocalNode node : cluster.getNodes()) {
           endpoints.add(createEndpoint(cluster.getJdbcUrl(node)));
