@@ -222,3 +222,11 @@ On steady hosts the last joiner takes 1.4 to 1.7 times the limit; on overloaded 
 - **Processors.** The limit leaves a joiner two of its four cores, and needs 4.2 CPU seconds for a GB. A join needs 10, of which 4.5 are the tunnels'. Even without compilers, the log and the benchmark, TLS and the writes would leave it near 1.25 times the limit.
 - **Slow hosts and disks.** They make the whole tail, and a replica's work cannot move. An operator who needs twenty by a deadline can start 24.
 - **Capacity.** A strict read needs a round of read indexes and the tail's hop, 10 ms here, so 64 readers have little left to drain a backlog with. 5 to 10 of twenty carried their share within the window, against 0 or 1 with 0.3.1.
+
+## Questions for 0.4.1
+
+One machine cannot answer these, because its joiners share a disk, processors and a loopback link with the sale. The smallest set-up that does is the reference one.
+
+1. Upload pacing has only run between network namespaces. Does it delay twenty joins by more than 10% where the links have capacity?
+2. With links of 120 Mbit/s that a copy fills for minutes, does any node's backlog grow, and what share of the spare rate does the copy get?
+3. Where does the time go on the slowest node, on a new replica, and in `shop`, before and after the changes for speed?
