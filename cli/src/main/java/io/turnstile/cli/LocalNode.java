@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ public final class LocalNode {
   private static final String HOST = "127.0.0.1";
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(65);
   private static final int LOG_TAIL_LINE_COUNT = 15;
+  private static final Pattern RUNNING_STATE = Pattern.compile("\nState:\t[RSD]");
 
   private final int index;
   private final int basePort;
@@ -115,10 +117,25 @@ public final class LocalNode {
 
   /** Sends a signal such as {@code STOP} or {@code CONT} to the running process. */
   public void sendSignal(String signalName) throws IOException, InterruptedException {
-    String pid = Long.toString(findProcess().orElseThrow().pid());
+    sendSignal(findProcess().orElseThrow(), signalName);
+  }
+
+  /**
+   * After {@code STOP}, waits until the process has stopped, where Linux's /proc tells. Its other
+   * threads keep running until the thread that receives the signal gets a processor.
+   */
+  static void sendSignal(ProcessHandle process, String signalName)
+      throws IOException, InterruptedException {
+    String pid = Long.toString(process.pid());
     if (new ProcessBuilder("bash", "-c", "kill -s \"$0\" \"$1\"", signalName, pid).start().waitFor()
         != 0) {
       throw new IOException("signal=" + signalName + " could not be sent to pid=" + pid);
+    }
+    Path statusFile = Path.of("/proc", pid, "status");
+    while (signalName.equals("STOP")
+        && Files.exists(statusFile)
+        && RUNNING_STATE.matcher(Files.readString(statusFile)).find()) {
+      Thread.sleep(1);
     }
   }
 

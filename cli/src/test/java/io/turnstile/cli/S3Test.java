@@ -256,7 +256,7 @@ class S3Test {
                   "--endpoints=127.0.0.1:%d,%s"
                       .formatted(listener.getLocalPort(), cluster.planNode(1).getHttpAddress())));
       try (var _ = listener.accept()) {
-        sendSignal(verify, "STOP");
+        LocalNode.sendSignal(verify.toHandle(), "STOP");
       }
     }
     try (Connection connection = testCluster.connect(cluster.getNode(0))) {
@@ -275,7 +275,7 @@ class S3Test {
     }
     cluster.waitUntilServing(nodes, TIMEOUT);
 
-    sendSignal(verify, "CONT");
+    LocalNode.sendSignal(verify.toHandle(), "CONT");
 
     assertThat(verify.waitFor()).as(readOutput(verify)).isEqualTo(ExitCode.MISMATCH);
     assertThat(readOutput(verify)).contains("DIFFERS", "2 of 2 nodes match");
@@ -396,12 +396,6 @@ class S3Test {
 
   private Process startClient(String... arguments) throws Exception {
     return startProcess(server.configure(testCluster.createClientProcess(arguments)));
-  }
-
-  private static void sendSignal(Process process, String signalName) throws Exception {
-    TestCluster.runProcess(
-            new ProcessBuilder("bash", "-c", "kill -s " + signalName + " " + process.pid()))
-        .assertSuccess();
   }
 
   private Process startProcess(ProcessBuilder builder) throws Exception {
