@@ -1,13 +1,23 @@
-# A quick restart behind HAProxy refused two logins (open)
+# A quick restart behind HAProxy refused logins
 
 **Found by** CI, in one run of `ReleaseUpgradeTest`.
 
 **How it showed.** Two connection attempts within 60 ms got "the node is not serving yet", in `REGISTERING` and `CATCHING_UP`. No statement failed.
 
-**Likely cause, not confirmed.** HAProxy's log shows nodes that stop without any health check having seen their 503. Such a node counts as up
-until five checks have failed, which takes 2.5 s. If it listens again before that, it gets connections until the next check.
+**Cause.** A node without clients exited before any health check had seen its 503, and a killed node never sends one. HAProxy counts such a node as
+ready until five checks have failed, which takes 2.5 s. A node that listened again before that got logins until the next check.
 
-**No fix yet.** Untried options: a drain that lasts at least one check interval, or `fastinter` in `deploy/haproxy.cfg`, which would also end
-sessions after shorter stalls.
+**Fix.** `/readyz` answers 503 for 2 s before the node can refuse a login, at both ends of a restart. A drain lasts that long if anybody has
+requested `/readyz`. A node with a log opens its SQL port when it serves, or after 2 s; until then HAProxy selects another node. The start's half covers
+a kill and an upgrade from 0.4.0, and the stop's half a rollback to it.
 
-**Test.** None shows it reliably. `ReleaseUpgradeTest` and `RollingUpgradeTest` tolerate no such refusal, so this bug can fail either.
+| Other option, by reasoning | Why not |
+|---|---|
+| `fastinter 10ms` in HAProxy | It only narrows the window, and a route that is missing for 50 ms would end all sessions. |
+| `observe layer4 on-error mark-down` | A draining node refuses connections too, and would lose its sessions. |
+| Let early logins wait until the node serves | A driver with several hosts would wait instead of trying the next. |
+
+**Cost.** A stop behind a load balancer takes at least 2 s. A node serves no later.
+
+**Test.** `LoadBalancerTest.quickRestartRefusesNoLogin`. The window is part of one check interval, so without the fix it failed in 3 of 4 runs
+after a kill, and in 2 of 6 after a stop. With the fix all ten passed.

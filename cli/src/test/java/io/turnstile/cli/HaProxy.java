@@ -16,11 +16,17 @@ final class HaProxy implements AutoCloseable {
   private final int port = LocalCluster.findFreeBasePort(1);
   private final LoopbackDnsServer dns = new LoopbackDnsServer();
   private @Nullable Process process;
+  private String fallOption = "fall 5";
 
   HaProxy() throws IOException {}
 
   int getPort() {
     return port;
+  }
+
+  /** Makes every restart count as quick, however slow the machine is. Precedes {@link #start}. */
+  void ignoreFailedChecks() {
+    fallOption = "fall 1000";
   }
 
   /** Lists the first four nodes of {@code cluster}. Only those that it has now resolve. */
@@ -30,6 +36,7 @@ final class HaProxy implements AutoCloseable {
         Files.readString(DEPLOY_DIRECTORY.resolve("haproxy.cfg"))
             .replace("parse-resolv-conf", "nameserver test 127.0.0.1:" + dns.getPort())
             .replace("init-addr last,libc,none", "init-addr none resolve-opts allow-dup-ip")
+            .replace("fall 5", fallOption)
             .replace("maxconn 20000", "maxconn 200")
             .replace("bind :5432", "bind 127.0.0.1:" + port);
     for (int index = 0; index < LISTED_NODE_COUNT; index++) {

@@ -18,11 +18,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -102,6 +104,41 @@ final class LoadBalancerTest {
       }
       finishSale(pool);
     }
+  }
+
+  /**
+   * HAProxy counts a node as ready until it has seen a 503, or five checks have failed. After a
+   * kill, the start must allow for that. In a rollback to the previous release, the stop must.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void quickRestartRefusesNoLogin(boolean isRollback) throws Exception {
+    NodeOptions release = isRollback ? PreviousRelease.createNodeOptions() : NodeOptions.NONE;
+    cluster = testCluster.create(2, 4);
+    cluster.waitUntilServing(cluster.addNodes(1, release), TIMEOUT);
+    try (Connection connection = testCluster.connect(cluster.getNode(0))) {
+      Queries.execute(connection, "CREATE TABLE purchase (id bigserial PRIMARY KEY)");
+    }
+    List<String> flags = List.of("--never-vote");
+    LocalNode replica = cluster.addNodes(1, new NodeOptions(flags, List.of())).getFirst();
+    cluster.waitUntilServing(List.of(replica), TIMEOUT);
+    haProxy.ignoreFailedChecks();
+    String url = haProxy.startAndGetUrl(cluster, directory);
+    while (buyers.size() < 4) {
+      buyers.add(Thread.startVirtualThread(() -> buySeatsWithoutAPool(url)));
+    }
+    waitUntil("the replica sells", () -> testCluster.getStatus(replica).writeCount() > 0);
+
+    if (isRollback) {
+      replica.stop();
+    } else {
+      replica.kill();
+    }
+    cluster.startNode(replica, new NodeOptions(flags, List.of(), Map.of(), release.launcher()));
+    cluster.waitUntilServing(List.of(replica), TIMEOUT);
+    waitUntil("the replica sells again", () -> testCluster.getStatus(replica).writeCount() > 0);
+
+    assertThat(failures.stream().map(SQLException::getSQLState).distinct()).doesNotContain("57P03");
   }
 
   @Test
@@ -236,6 +273,16 @@ final class LoadBalancerTest {
         Queries.execute(connection, "INSERT INTO purchase DEFAULT VALUES");
         purchaseCount.incrementAndGet();
         LockSupport.parkNanos(purchaseInterval.toNanos());
+      } catch (SQLException e) {
+        failures.add(e);
+      }
+    }
+  }
+
+  private void buySeatsWithoutAPool(String url) {
+    while (isSelling) {
+      try (Connection connection = DriverManager.getConnection(url)) {
+        Queries.execute(connection, "INSERT INTO purchase DEFAULT VALUES");
       } catch (SQLException e) {
         failures.add(e);
       }

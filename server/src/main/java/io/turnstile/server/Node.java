@@ -67,6 +67,13 @@ public final class Node {
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+
+  /**
+   * Lets a load balancer see {@code /readyz} answer 503. One that has only seen failed checks still
+   * sends logins to a node that restarts, and selects another only if the SQL port is closed.
+   */
+  private static final Duration HEALTH_CHECK_DELAY = Duration.ofSeconds(2);
+
   private static final Duration REVOCATION_POLL_INTERVAL = Duration.ofMillis(250);
   private static final int FEED_HEAP_DIVISOR = 16;
   private static final Logger logger = LoggerFactory.getLogger(Node.class);
@@ -86,11 +93,14 @@ public final class Node {
   private final ArchiveMonitor archives;
   private final RemovalGuard removalGuard;
   private final ClusterSlots replicationSlots;
+  private final boolean isRestart;
   private volatile @Nullable PgServer sqlServer;
   private volatile @Nullable IndexBuildService indexBuilds;
   private volatile @Nullable StatisticsService plannerStatistics;
   private volatile @Nullable SubscriptionService subscriptions;
   private volatile boolean isShuttingDown;
+  private volatile boolean hasHealthChecks;
+  private final CompletableFuture<String> listenFailure = new CompletableFuture<>();
 
   private Node(
       NodeConfiguration configuration,
@@ -118,6 +128,7 @@ public final class Node {
             engineFactory,
             createCoreConfiguration(configuration, memory, budgets.transactions()),
             writeStatistics::record);
+    isRestart = core.getChangeLog().getBounds().isPresent();
     clientActivity =
         new ClientActivity(System::nanoTime, core.getOrigin().getStatistics()::getTransactionCount);
     ClusterVersionQuery.registerHandler(network, core);
@@ -186,7 +197,7 @@ public final class Node {
 
   /** Completes with the reason if the node cannot continue. */
   public CompletableFuture<String> getFailure() {
-    return core.getLifecycle().getFailure();
+    return core.getLifecycle().getFailure().applyToEither(listenFailure, reason -> reason);
   }
 
   /** Returns whether the cluster has permanently removed this node. */
@@ -264,8 +275,16 @@ public final class Node {
     PgServer server = sqlServer;
     sqlServer = null;
     if (server != null) {
+      CompletableFuture<?> healthCheckDelay =
+          hasHealthChecks ? startHealthCheckDelay() : CompletableFuture.allOf();
       server.drain(DRAIN_TIMEOUT);
+      var _ = healthCheckDelay.join();
     }
+  }
+
+  private static CompletableFuture<?> startHealthCheckDelay() {
+    return new CompletableFuture<Boolean>()
+        .completeOnTimeout(true, HEALTH_CHECK_DELAY.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private void transferLeadership() {
@@ -328,10 +347,14 @@ public final class Node {
             () -> isShuttingDown);
     statusService.start();
     core.setReadinessCheck(() -> statusService.findNotReadyReason().isEmpty());
-    // SQL listens first, so that a node that reports ready over HTTP accepts connections.
     SessionRegistry sessions = RemoteSessions.createRegistry(network, core);
-    PgServer server = listenForSql(security, sqlEngine, sessions);
+    PgServer server = createSqlServer(security, sqlEngine, sessions);
     sqlServer = server;
+    if (isRestart) {
+      core.runBeforeServing(() -> listenForSql(server));
+    } else {
+      listenForSql(server);
+    }
     security.ifPresent(secrets -> secrets.setUsersListener(server::terminateUnauthorizedSessions));
     var routes =
         new NodeRoutes(
@@ -345,12 +368,14 @@ public final class Node {
             removalGuard,
             security,
             server::getConnectionCount,
-            sessions);
+            sessions,
+            () -> hasHealthChecks = true);
     var loadWeight =
         new LoadWeightService(environment, network, core, writeStatistics, statusService);
     loadWeight.start();
     new HttpServer(routes, security.map(PgSecurity.class::cast), loadWeight::requestPercent)
         .listen(resolve(configuration.httpListenAddress()));
+    var _ = startHealthCheckDelay().thenRun(() -> listenForSql(server));
     logger.info(
         "Listening: peers={} sql={} http={} security={} dataDirectory={}",
         configuration.listenAddress(),
@@ -360,7 +385,15 @@ public final class Node {
         configuration.dataDirectory());
   }
 
-  private PgServer listenForSql(
+  private void listenForSql(PgServer server) {
+    try {
+      server.listen();
+    } catch (IOException e) {
+      listenFailure.complete(e.getMessage() + "; choose another address with --sql-listen");
+    }
+  }
+
+  private PgServer createSqlServer(
       Optional<NodeSecrets> security, SqlEngine sqlEngine, SessionRegistry sessions) {
     var leaseMonitor = new LeaseMonitor(core.getOrigin(), System::nanoTime);
     leaseMonitor.startScanning();
@@ -371,7 +404,7 @@ public final class Node {
         .createEventLoop("revocations")
         .scheduleRepeatedly(REVOCATION_POLL_INTERVAL, sessionFactory::enforceRevocations);
     try {
-      return PgServer.start(
+      return PgServer.create(
           new PgServerConfiguration(
               resolve(configuration.sqlListenAddress()),
               security.map(PgSecurity.class::cast),

@@ -86,6 +86,7 @@ public final class NodeCore {
   private final NodeLifecycle lifecycle;
   private volatile BooleanSupplier readinessCheck = () -> true;
   private volatile Supplier<CompletableFuture<Void>> clientDrain = CompletableFuture::allOf;
+  private final CompletableFuture<Void> firstServing = new CompletableFuture<>();
 
   /**
    * Opens the files and registers the RPC handlers. Changes no file if the directory has a cluster
@@ -233,6 +234,11 @@ public final class NodeCore {
   /** Sets the check behind {@code /readyz}. It must not block. */
   public void setReadinessCheck(BooleanSupplier check) {
     readinessCheck = check;
+  }
+
+  /** Runs {@code action} before this node first reports that it serves, or at once if it has. */
+  void runBeforeServing(Runnable action) {
+    var _ = firstServing.thenRun(action);
   }
 
   /** Begins to create, join or recover, and returns at once. */
@@ -394,6 +400,9 @@ public final class NodeCore {
     @Override
     public void onServingChanged(Optional<String> notServingReason) {
       origin.setNotServingReason(notServingReason);
+      if (notServingReason.isEmpty()) {
+        firstServing.complete(null);
+      }
     }
   }
 }

@@ -49,7 +49,8 @@ public record NodeRoutes(
     RemovalGuard removalGuard,
     Optional<NodeSecrets> secrets,
     IntSupplier sqlConnectionCount,
-    SessionRegistry sessions) {
+    SessionRegistry sessions,
+    Runnable onReadinessCheck) {
   private static final int LISTED_STATEMENT_COUNT = 20;
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(60);
 
@@ -158,6 +159,7 @@ public record NodeRoutes(
   }
 
   private Response checkReadiness() {
+    onReadinessCheck.run();
     return statusService
         .findNotReadyReason()
         .map(reason -> Response.createText(HttpResponseStatus.SERVICE_UNAVAILABLE, reason))
@@ -165,6 +167,7 @@ public record NodeRoutes(
   }
 
   private Response checkNonSequencerReadiness() {
+    onReadinessCheck.run();
     return core.getSequencer().isLeading()
         ? Response.createText(HttpResponseStatus.SERVICE_UNAVAILABLE, "this node is the sequencer")
         : checkReadiness();
