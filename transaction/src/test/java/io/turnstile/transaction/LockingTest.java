@@ -499,6 +499,23 @@ final class LockingTest {
   @ParameterizedTest(name = "isTableLocked={0}")
   @ValueSource(booleans = {false, true})
   void lockThatAFailoverDroppedReportsTheLaterWrite(boolean isTableLocked) {
+    Transaction holder = loseLockAndPassItsChangedKey(isTableLocked);
+    // The selection has moved the snapshot past the first write.
+    cluster.commitPut(0, FIRST_KEY, 2);
+
+    assertThat(simulation.await(holder.lock(List.of(FIRST_KEY), false))).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lockThatAFailoverDroppedIsRequestedAgain(boolean isTableLocked) {
+    Transaction holder = loseLockAndPassItsChangedKey(isTableLocked);
+    beginAndLock(0, FIRST_KEY);
+
+    cluster.assertFails(holder.lock(List.of(FIRST_KEY), false), Reason.LOCK_NOT_AVAILABLE);
+  }
+
+  private Transaction loseLockAndPassItsChangedKey(boolean isTableLocked) {
     Transaction holder = beginAndLock(1, FIRST_KEY);
     if (isTableLocked) {
       simulation.await(holder.lockRelations(Set.of(1L)));
@@ -509,8 +526,7 @@ final class LockingTest {
     assertThat(simulation.await(holder.lockAvailable(List.of(FIRST_KEY), 1)).changedIndexes())
         .containsExactly(0);
     assertThat(decodeValue(holder.get(FIRST_KEY))).isEqualTo(1);
-    beginAndLock(0, FIRST_KEY);
-    cluster.assertFails(holder.lock(List.of(FIRST_KEY), false), Reason.LOCK_NOT_AVAILABLE);
+    return holder;
   }
 
   @Test
