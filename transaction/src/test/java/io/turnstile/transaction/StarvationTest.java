@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.turnstile.log.LogPosition;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionException.Reason;
+import io.turnstile.transaction.contention.LostAttempts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Staged loads that depend on a row which other clients change continuously. */
 final class StarvationTest {
@@ -134,6 +137,36 @@ final class StarvationTest {
 
     int countAtCommit = incrementCount;
     simulation.runUntil(() -> incrementCount > countAtCommit + 20, Duration.ofSeconds(1));
+  }
+
+  @ParameterizedTest(name = "skipsLockedRows={0}")
+  @ValueSource(booleans = {false, true})
+  void unstagedUpdateBesideBuyersThatLockItsRowsCommitsAtItsFourthAttempt(boolean skipsLockedRows) {
+    var unstaged = new TestCluster(1, 3, 4096, TransactionLimits.DEFAULT);
+    var history = ClientHistory.create(_ -> true);
+    int seatCount = LostAttempts.MAX_WRITE_COUNT + 100;
+    List<byte[]> unlistedSeatKeys = List.of(createKey(1, seatCount - 1));
+    List<Boolean> outcomes = new ArrayList<>();
+    for (int attempt = 1; attempt <= 4; attempt++) {
+      try (Transaction update = unstaged.beginStrict(1, history);
+          Transaction buyer = unstaged.beginStrict(2)) {
+        unstaged.simulation.await(update.lockLostAccesses());
+        update.get(PARENT_KEY);
+        buyer.put(PARENT_KEY, encodeValue(attempt));
+        CompletableFuture<?> seatLock =
+            skipsLockedRows
+                ? buyer.lockAvailable(unlistedSeatKeys, 1)
+                : buyer.lock(unlistedSeatKeys, true);
+        var _ = seatLock.thenComposeAsync(_ -> buyer.commit(), unstaged.loop);
+        unstaged.simulation.runFor(Duration.ofSeconds(1));
+        for (int i = 0; i < seatCount; i++) {
+          update.put(createKey(1, i), encodeValue(1));
+        }
+        outcomes.add(
+            unstaged.simulation.await(update.commit().handle((_, failure) -> failure == null)));
+      }
+    }
+    assertThat(outcomes).containsExactly(false, false, false, true);
   }
 
   @Test

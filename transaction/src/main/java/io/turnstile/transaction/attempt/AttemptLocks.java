@@ -287,13 +287,17 @@ final class AttemptLocks {
               true,
               OptionalLong.empty()));
     } else if (conflict.findRelationId().isPresent()) {
+      boolean isLarge = writes.countWrites(null) > LostAttempts.MAX_WRITE_COUNT;
       contention.recordLoss(
           new LostAttempts.Loss(
               statementIds,
               attempt.reads().getPassedRanges(0),
               refresher.listLockedOrWrittenKeys(LostAttempts.MAX_WRITE_COUNT),
-              Set.of(conflict.findRelationId().getAsLong()),
-              writes.countWrites(null) > LostAttempts.MAX_WRITE_COUNT,
+              // A wait for an unlisted row in an unlocked relation could revoke the other locks.
+              isLarge
+                  ? writes.findAccessedRelationIds()
+                  : Set.of(conflict.findRelationId().getAsLong()),
+              isLarge,
               attempt.reads().findRetainedRelationId()));
     }
   }

@@ -53,7 +53,7 @@ public record LostAttempts(
   /**
    * One attempt.
    *
-   * @param lostRelationIds where a read has changed; all its relations if it had staged writes
+   * @param lostRelationIds where a read has changed; all its relations if it is large
    * @param isLarge whether {@code writtenKeys} is incomplete
    * @param definitionRelationId a relation that is not lockable as a whole, but whose keys are
    */
