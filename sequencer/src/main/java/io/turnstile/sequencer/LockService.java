@@ -382,7 +382,9 @@ final class LockService {
   void unlockKeys(OriginSession session, Operation.Unlock unlock) {
     TransactionState state = session.getTransactions().get(unlock.transactionId());
     if (state != null) {
-      lockTable.releaseKeys(state.lockOwner, unlock.keys().values());
+      long[] declarationHashes =
+          readLocks.removeRelationDeclarations(state.lockOwner, unlock.relations());
+      lockTable.releaseKeys(state.lockOwner, concat(declarationHashes, unlock.keys().values()));
     }
   }
 

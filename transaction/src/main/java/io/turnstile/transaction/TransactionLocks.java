@@ -47,7 +47,8 @@ public interface TransactionLocks {
 
   /**
    * Waits for the explicit row locks in {@code relationIds}, and makes later ones and all writers
-   * there wait. Then moves to a snapshot with their last writes, or fails with {@code CONFLICT}.
+   * there wait. Then moves to a snapshot with their last writes, or fails with {@code CONFLICT}. A
+   * rollback to an earlier savepoint releases the relations.
    */
   CompletableFuture<Void> lockRelations(Set<Long> relationIds);
 

@@ -55,6 +55,10 @@ public final class ReadLocks {
       return !isImplicit && !relationHashes.isEmpty();
     }
 
+    private boolean locksAnyOf(KeyHashes relations) {
+      return LongStream.of(relations.values()).anyMatch(relationHashes::contains);
+    }
+
     private int countElements() {
       return reads.countElements() + writes.countElements();
     }
@@ -188,7 +192,7 @@ public final class ReadLocks {
   private Stream<Entry> findRelationDeclarations(Owner owner, KeyHashes relations) {
     return relationDeclarations.stream()
         .filter(entry -> !entry.owner.equals(owner) && isHeld(entry))
-        .filter(entry -> LongStream.of(relations.values()).anyMatch(entry.relationHashes::contains))
+        .filter(entry -> entry.locksAnyOf(relations))
         .filter(
             entry ->
                 grantedDeclarations.containsKey(entry.lockHash)
@@ -227,6 +231,11 @@ public final class ReadLocks {
    */
   public long[] removeKeyDeclarations(Owner owner) {
     return removeDeclarations(owner, entry -> entry.relationHashes.isEmpty());
+  }
+
+  /** Like {@link #removeKeyDeclarations}, for those that lock any of {@code relations}. */
+  public long[] removeRelationDeclarations(Owner owner, KeyHashes relations) {
+    return removeDeclarations(owner, entry -> entry.locksAnyOf(relations));
   }
 
   private long[] removeDeclarations(Owner owner, Predicate<Entry> isRemoved) {

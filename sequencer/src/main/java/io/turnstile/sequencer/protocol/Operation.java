@@ -114,8 +114,13 @@ public sealed interface Operation {
   /** Fails the transaction's operation if it is waiting for a lock. Has no outcome. */
   record CancelWait(long transactionId) implements Operation {}
 
-  /** Releases those of {@code keys} that the transaction holds. Has no outcome. */
-  record Unlock(long transactionId, KeyHashes keys) implements Operation {}
+  /**
+   * Releases those of {@code keys} that the transaction holds. Has no outcome.
+   *
+   * @param relations also ends each of its {@link LockAccesses} that locks one of these. Release
+   *     0.4.0 ignores them
+   */
+  record Unlock(long transactionId, KeyHashes keys, KeyHashes relations) implements Operation {}
 
   /** Releases the transaction's locks and registered reads. Has no outcome. */
   record Release(long transactionId) implements Operation {}

@@ -183,6 +183,12 @@ final class AttemptLocks {
         .thenRun(() -> attempt.writes().setLockedRelationIds(relationIds));
   }
 
+  /** Releases the keys and relations that statements have locked since {@code savepoint}. */
+  void unlockAfter(WriteSet.Savepoint savepoint) {
+    remote.unlockAfter(savepoint.getLockCounts());
+    attempt.writes().setLockedRelationIds(remote.getLockedRelationIds());
+  }
+
   /** Precedes a commit. A range deletion has no keys for whose locks it could queue. */
   CompletableFuture<Void> lockDeletedRelations() {
     List<byte[]> startKeys = attempt.writes().listRangeDeletionStarts();

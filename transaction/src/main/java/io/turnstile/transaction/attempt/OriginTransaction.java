@@ -222,7 +222,7 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public Savepoint createSavepoint() {
-    return writes.createSavepoint(remote.getKeyLockCount());
+    return writes.createSavepoint(remote.getLockCounts());
   }
 
   @Override
@@ -232,7 +232,7 @@ public final class OriginTransaction implements Transaction {
 
   @Override
   public CommandView openView() {
-    return reader.openView(writes.createSavepoint(remote.getKeyLockCount()));
+    return reader.openView(writes.createSavepoint(remote.getLockCounts()));
   }
 
   @Override
@@ -250,14 +250,12 @@ public final class OriginTransaction implements Transaction {
     reader.discardFailedReads();
     writes.rollbackTo((WriteSet.Savepoint) savepoint);
     reads.revokeReadsFrom(((WriteSet.Savepoint) savepoint).getReadCount());
-
-    remote.unlockKeysAfter(((WriteSet.Savepoint) savepoint).getKeyLockCount());
+    locks.unlockAfter((WriteSet.Savepoint) savepoint);
   }
 
   @Override
   public void unlockKeysAfter(Savepoint savepoint) {
-    int keyLockCount = ((WriteSet.Savepoint) savepoint).getKeyLockCount();
-    lastCall = lastCall.whenComplete((_, _) -> remote.unlockKeysAfter(keyLockCount));
+    lastCall = lastCall.whenComplete((_, _) -> locks.unlockAfter((WriteSet.Savepoint) savepoint));
   }
 
   @Override

@@ -23,6 +23,7 @@ import io.turnstile.transaction.TransactionException.Reason;
 import io.turnstile.transaction.client.CommitClient;
 import io.turnstile.transaction.snapshot.Keys;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * #release}.
  */
 public final class RemoteTransaction {
+  /** How many keys, and how many {@link #lockRelations} calls, a rollback keeps. */
+  record LockCounts(int keyCount, int relationRequestCount) {}
+
   /** A canceled operation may not have begun to wait yet, so the request is repeated. */
   private static final Duration CANCELLATION_INTERVAL = Duration.ofMillis(50);
 
@@ -61,6 +65,10 @@ public final class RemoteTransaction {
 
   private long sessionCount;
   private Set<Long> lockedRelationIds = Set.of();
+
+  /** The value of {@link #lockedRelationIds} before each request of the attempt's statements. */
+  private final List<Set<Long>> earlierRelationIds = new ArrayList<>(0);
+
   private Optional<Duration> lockTimeout = Optional.empty();
   private long requiredPosition;
   private boolean wasRetried;
@@ -297,7 +305,7 @@ public final class RemoteTransaction {
   }
 
   /** Returns the number of keys that it has locked or waited for. */
-  int getKeyLockCount() {
+  private int getKeyLockCount() {
     return keyLocks.getCount();
   }
 
@@ -305,12 +313,34 @@ public final class RemoteTransaction {
     return keyLocks.estimateHeapBytes() + (long) HEAP_BYTES_PER_RANGE * lockedRanges.size();
   }
 
-  /** Releases the keys that it has first asked for since {@link #getKeyLockCount} was that. */
-  void unlockKeysAfter(int keyLockCount) {
-    if (getKeyLockCount() > keyLockCount) {
-      client.sendOneWay(new Operation.Unlock(id, keyLocks.removeFrom(keyLockCount)));
-      hasUnconfirmedRelease = true;
+  LockCounts getLockCounts() {
+    return new LockCounts(getKeyLockCount(), earlierRelationIds.size());
+  }
+
+  /** Releases the keys and relations that it has first asked for since it had {@code counts}. */
+  void unlockAfter(LockCounts counts) {
+    if (getKeyLockCount() > counts.keyCount) {
+      sendUnlock(keyLocks.removeFrom(counts.keyCount), KeyHashes.NONE);
     }
+    if (earlierRelationIds.size() > counts.relationRequestCount) {
+      Set<Long> keptIds = earlierRelationIds.get(counts.relationRequestCount);
+      earlierRelationIds.subList(counts.relationRequestCount, earlierRelationIds.size()).clear();
+      // A declaration also locks the first key of each relation.
+      List<byte[]> startKeys =
+          lockedRelationIds.stream()
+              .filter(relationId -> !keptIds.contains(relationId))
+              .sorted()
+              .map(relationId -> Keys.getRelationRange(relationId).start())
+              .toList();
+      lockedRelationIds = keptIds;
+      lockedRanges = List.of();
+      sendUnlock(KeyHashes.ofKeys(startKeys), KeyHashes.ofRelations(startKeys));
+    }
+  }
+
+  private void sendUnlock(KeyHashes keys, KeyHashes relations) {
+    client.sendOneWay(new Operation.Unlock(id, keys, relations));
+    hasUnconfirmedRelease = true;
   }
 
   /**
@@ -357,6 +387,9 @@ public final class RemoteTransaction {
     return declareAccesses(ranges, ranges, shouldWait, relationLocks)
         .thenRun(
             () -> {
+              if (!isImplicit) {
+                earlierRelationIds.add(lockedRelationIds);
+              }
               lockedRanges = ranges;
               lockedRelationIds = relationIds;
             });
@@ -534,6 +567,7 @@ public final class RemoteTransaction {
   /** Keeps the locks for a new attempt, which has not asked for them yet. */
   void startRetry() {
     keyLocks.startRetry();
+    earlierRelationIds.clear();
     wasRetried = true;
   }
 

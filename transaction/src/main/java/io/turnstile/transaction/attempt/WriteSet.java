@@ -10,6 +10,7 @@ import io.turnstile.transaction.Transaction;
 import io.turnstile.transaction.TransactionException;
 import io.turnstile.transaction.TransactionException.Reason;
 import io.turnstile.transaction.TransactionLimits;
+import io.turnstile.transaction.attempt.RemoteTransaction.LockCounts;
 import io.turnstile.transaction.snapshot.Keys;
 import io.turnstile.transaction.snapshot.Snapshot;
 import io.turnstile.transaction.staging.Stage;
@@ -39,7 +40,7 @@ final class WriteSet implements AutoCloseable {
     private final int writeVersion;
     private final long writeCount;
     private final int readCount;
-    private final int keyLockCount;
+    private final LockCounts lockCounts;
     private final long bufferedBytes;
     private @Nullable Savepoint previous;
     private boolean isReleased;
@@ -50,10 +51,10 @@ final class WriteSet implements AutoCloseable {
         int writeVersion,
         long writeCount,
         int readCount,
-        int keyLockCount,
+        LockCounts lockCounts,
         long bufferedBytes,
         @Nullable Savepoint previous) {
-      this.keyLockCount = keyLockCount;
+      this.lockCounts = lockCounts;
       this.layerIndex = layerIndex;
       this.writeVersion = writeVersion;
       this.writeCount = writeCount;
@@ -62,8 +63,8 @@ final class WriteSet implements AutoCloseable {
       this.previous = previous;
     }
 
-    int getKeyLockCount() {
-      return keyLockCount;
+    LockCounts getLockCounts() {
+      return lockCounts;
     }
 
     int getReadCount() {
@@ -104,7 +105,7 @@ final class WriteSet implements AutoCloseable {
    * The newest savepoint that is not released, or the initial one. Only the writes after it can be
    * staged.
    */
-  private Savepoint statementStart = new Savepoint(0, 0, 0, 0, 0, 0, null);
+  private Savepoint statementStart = new Savepoint(0, 0, 0, 0, new LockCounts(0, 0), 0, null);
 
   private long bufferedBytes;
 
@@ -203,7 +204,7 @@ final class WriteSet implements AutoCloseable {
     }
   }
 
-  Savepoint createSavepoint(int keyLockCount) {
+  Savepoint createSavepoint(LockCounts lockCounts) {
     // Overlapping views would otherwise retain all released savepoints.
     for (Savepoint older = statementStart.previous;
         older != null && older.isReleased;
@@ -217,7 +218,7 @@ final class WriteSet implements AutoCloseable {
             getTopBuffer().getVersion(),
             totalWriteCount,
             reads.getReadCount(),
-            keyLockCount,
+            lockCounts,
             bufferedBytes,
             statementStart);
     statementStart.rowCountSavepoint = rowCountSavepoint;
