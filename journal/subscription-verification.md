@@ -45,4 +45,4 @@ absence of the stored one, is a gap. Nothing is confirmed until the check has pa
 **Cost.** One more small write in each applied batch. A new stream can receive its last transaction again.
 
 **Not covered.** A slot that someone creates anew on the restored source, between the last applied commit and the applied LSN.
-[A subscription from 0.4.0](bugs/upgraded-subscription-resumed-on-restored-source.md), until its first published transaction after `finalize`.
+[A subscription from 0.4.0](bugs/upgraded-subscription-resumed-on-restored-source.md), until it first connects after `finalize`.

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.cli.LocalCluster.NodeOptions;
 import io.turnstile.testing.KnownIssue;
+import io.turnstile.workload.Queries;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,40 +67,101 @@ final class SubscriptionUpgradeTest {
     }
   }
 
-  /** The previous release has stored no commit that the restored source would have to repeat. */
+  /**
+   * The previous release has stored no commit that the restored source would have to repeat. Each
+   * subscription has a table of its name. The user of {@code restricted} cannot commit a message on
+   * the source, and {@code disabled} first connects after the restore.
+   */
   @Test
   void restoredSourceIsAGapBeforeTheFirstTransactionAfterTheUpgrade(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory, @TempDir Path postgresDirectory)
       throws Exception {
+    List<String> names = List.of("s", "restricted", "disabled");
     try (var postgres = new PostgresProcess(postgresDirectory);
         LocalCluster started =
             SubscriptionPair.startCluster(directory, PreviousRelease.createNodeOptions())) {
       cluster = started;
       pair = new SubscriptionPair(postgres.connect(), SubscriptionPair.connect(cluster));
-      pair.executeOnBoth("CREATE TABLE t (id int PRIMARY KEY)");
-      pair.executeOnSource("CREATE PUBLICATION p FOR TABLE t");
-      pair.createSubscription(postgres.getConnectionString());
-      pair.waitUntilReady();
+      pair.executeOnSource(
+          """
+          CREATE ROLE reader LOGIN REPLICATION PASSWORD 'secret'; CREATE TABLE unpublished (id int);
+          DO $$BEGIN EXECUTE 'REVOKE ALL ON FUNCTION ' || (
+            SELECT string_agg(oid::regprocedure::text, ',') FROM pg_proc
+            WHERE proname = 'pg_logical_emit_message') || ' FROM PUBLIC'; END$$""");
+      for (String name : names) {
+        pair.executeOnBoth("CREATE TABLE %s (id int PRIMARY KEY)".formatted(name));
+        pair.executeOnSource("CREATE PUBLICATION %s FOR TABLE %<s".formatted(name));
+        pair.executeOnTarget(
+            "CREATE SUBSCRIPTION %1$s CONNECTION '%2$s' PUBLICATION %1$s WITH (copy_data = false)"
+                .formatted(
+                    name,
+                    postgres
+                        .getConnectionString()
+                        .replace(
+                            "=test",
+                            name.equals("restricted") ? "=reader password=secret" : "=test")));
+      }
       postgres.saveData();
       pair = new SubscriptionPair(postgres.connect(), pair.target());
-      pair.executeOnSource("INSERT INTO t VALUES (1)");
-      pair.waitForBarrier();
+      // It keeps the source from saving a later position of a slot, so the crash returns them all.
+      Connection openTransaction = postgres.connect();
+      Queries.execute(openTransaction, "BEGIN; INSERT INTO unpublished VALUES (0)");
+      for (String name : names) {
+        pair.executeOnSource("INSERT INTO %s VALUES (1)".formatted(name));
+      }
+      waitUntilConfirmed(names);
+      pair.executeOnTarget("ALTER SUBSCRIPTION disabled DISABLE");
       restartNode(NodeOptions.NONE);
       finalizeUpgrade();
-      pair.executeOnSource("CREATE TABLE unpublished ()");
-      pair.waitForBarrier();
+      waitUntilConfirmed(List.of("s", "restricted"));
+      // Without a message, the evidence is stored only after a confirmation.
+      waitUntilConfirmed(List.of("s", "restricted"));
+      pair.executeOnTarget("ALTER SUBSCRIPTION restricted DISABLE");
+
+      postgres.crashAndRestart();
+      openTransaction.close();
+      pair = new SubscriptionPair(postgres.connect(), pair.target());
+      waitUntilConfirmed(List.of("s"));
       pair.executeOnTarget("ALTER SUBSCRIPTION s DISABLE");
 
       postgres.restoreDataOnSameTimeline();
       pair = new SubscriptionPair(postgres.connect(), pair.target());
-      pair.executeOnSource("SELECT pg_switch_wal(); INSERT INTO t VALUES (2)");
-      pair.executeOnTarget("ALTER SUBSCRIPTION s ENABLE");
-      pair.waitUntil(
-          "the last row is decided",
-          () -> pair.readError().startsWith("55000") || query(pair.target(), "TABLE t").size() > 1);
-      List<String> rows = query(pair.target(), "TABLE t");
-      KnownIssue.expectFailure(() -> assertThat(rows).containsExactly("1"));
+      pair.executeOnSource("SELECT pg_switch_wal()");
+      for (String name : names) {
+        pair.executeOnSource("INSERT INTO %s VALUES (2)".formatted(name));
+        pair.executeOnTarget("ALTER SUBSCRIPTION %s ENABLE".formatted(name));
+      }
+      assertThat(waitForErrorOrLastRow("s")).contains("has lost the transaction");
+      assertThat(waitForErrorOrLastRow("restricted")).contains("pg_replication_slot_advance");
+      String error = waitForErrorOrLastRow("disabled");
+      KnownIssue.expectFailure(() -> assertThat(error).startsWith("55000"));
     }
+  }
+
+  /** Writes to the source's log, and waits until the slots with {@code names} have passed that. */
+  private void waitUntilConfirmed(List<String> names) throws Exception {
+    pair.executeOnSource("INSERT INTO unpublished VALUES (1)");
+    String sql =
+        "SELECT slot_name FROM pg_replication_slots WHERE confirmed_flush_lsn >= '%s'"
+            .formatted(query(pair.source(), "SELECT pg_current_wal_flush_lsn()").getFirst());
+    pair.waitUntil(names + " have confirmed", () -> query(pair.source(), sql).containsAll(names));
+  }
+
+  /** Returns the error of a gap, or an empty string if the row with {@code id = 2} is applied. */
+  private String waitForErrorOrLastRow(String name) throws Exception {
+    String sql =
+        """
+        SELECT '' FROM %s WHERE id = 2 UNION ALL
+        SELECT error FROM pg_stat_subscription WHERE subname = '%<s' AND error LIKE '55000%%'"""
+            .formatted(name);
+    var result = new AtomicReference<List<String>>(List.of());
+    pair.waitUntil(
+        "the last row of " + name + " is decided",
+        () -> {
+          result.set(query(pair.target(), sql));
+          return !result.get().isEmpty();
+        });
+    return result.get().getFirst();
   }
 
   private void finalizeUpgrade() throws Exception {

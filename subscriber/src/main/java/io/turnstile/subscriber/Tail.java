@@ -5,11 +5,13 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.subscription.ReplicaTransaction;
 import io.turnstile.sql.subscription.SourceCommit;
+import io.turnstile.sql.subscription.SourceMarker;
 import io.turnstile.sql.subscription.SourcePosition;
 import io.turnstile.sql.subscription.SubscribedTable;
 import io.turnstile.sql.subscription.SubscriptionStore;
 import io.turnstile.subscriber.source.ChangeReceiver;
 import io.turnstile.subscriber.source.ChangeReceiver.Batch;
+import io.turnstile.subscriber.source.MarkerCheck;
 import io.turnstile.subscriber.source.SourceSlot;
 import java.time.Duration;
 import java.util.HashSet;
@@ -83,9 +85,12 @@ final class Tail {
   private void followStream(long stopLsn, Runnable progressListener) {
     Optional<SourceCommit> lastCommit =
         worker.runTransaction(replica -> store.findLastCommit(replica.getTransaction()));
+    Optional<SourceMarker> marker =
+        worker.runTransaction(replica -> store.findMarker(replica.getTransaction()));
     hasStoredCommit = lastCommit.isPresent();
     try (SourceSlot.Stream stream =
-            slot.startStream(worker.getSubscription().publicationNames(), position, lastCommit);
+            slot.startStream(
+                worker.getSubscription().publicationNames(), position, lastCommit, marker);
         var readAhead = new ReadAheadPool()) {
       SourceCommit startCommit =
           lastCommit.orElse(new SourceCommit(stream.start().lsn(), Optional.empty()));
@@ -115,8 +120,26 @@ final class Tail {
 
   private void storePosition(
       SourceSlot.Stream stream, SourcePosition newPosition, SourceCommit lastCommit) {
-    if (!newPosition.equals(position) || (!hasStoredCommit && canStoreCommit())) {
-      worker.commitChange(replica -> putPosition(replica, stream, newPosition, lastCommit));
+    boolean isFirstCommit = !hasStoredCommit && canStoreCommit();
+    boolean needsMarker =
+        isFirstCommit
+            && lastCommit.timestamp().isEmpty()
+            && !position.equals(SourcePosition.UNKNOWN)
+            && !stream.connection().isTurnstile();
+    Optional<SourceMarker> marker =
+        needsMarker ? new MarkerCheck(slot, lastCommit.lsn()).createMarker() : Optional.empty();
+    boolean shouldStoreCommit =
+        hasStoredCommit || (needsMarker ? marker.isPresent() : isFirstCommit);
+    if (!newPosition.equals(position) || shouldStoreCommit != hasStoredCommit) {
+      worker.commitChange(
+          replica -> {
+            putPosition(
+                replica,
+                stream,
+                newPosition,
+                Optional.of(lastCommit).filter(_ -> shouldStoreCommit));
+            marker.ifPresent(created -> store.putMarker(replica.getTransaction(), created));
+          });
       position = newPosition;
     }
   }
@@ -125,11 +148,11 @@ final class Tail {
       ReplicaTransaction replica,
       SourceSlot.Stream stream,
       SourcePosition newPosition,
-      SourceCommit lastCommit) {
+      Optional<SourceCommit> lastCommit) {
     stream.requireSameTimeline();
     store.putPosition(replica.getTransaction(), newPosition);
-    if (canStoreCommit()) {
-      store.putLastCommit(replica.getTransaction(), lastCommit);
+    if (lastCommit.isPresent()) {
+      store.putLastCommit(replica.getTransaction(), lastCommit.get());
       hasStoredCommit = true;
     }
   }
@@ -166,7 +189,11 @@ final class Tail {
             hasDiscardedPieces.set(true);
             batch = takeBatch(receiver);
           }
-          putPosition(replica, stream, position.withLsn(batch.endLsn()), batch.lastCommit());
+          putPosition(
+              replica,
+              stream,
+              position.withLsn(batch.endLsn()),
+              Optional.of(batch.lastCommit()).filter(_ -> canStoreCommit()));
           return batch;
         });
   }
@@ -188,9 +215,7 @@ final class Tail {
 
   /** The source ends a stream whose packets are lost, but this side would wait for many minutes. */
   private void requireActiveSlot() {
-    if (!slot.isActive()) {
-      throw new SqlException(SqlState.CONNECTION_FAILURE, "the source has ended the stream");
-    }
+    slot.requireActive();
     progressNanos = System.nanoTime();
   }
 }

@@ -1,5 +1,6 @@
 package io.turnstile.sql.subscription;
 
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.sql.BackgroundContext;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SqlException;
@@ -99,6 +100,10 @@ final class SubscriptionChanges {
                 .apply(transaction)
                 .forEach(table -> store.putTable(transaction, table, List.of()));
             store.putPosition(transaction, position);
+            if (create.shouldCreateSlot()
+                && services.transactionManager().getVersionGate().isActive(ClusterVersion.SECOND)) {
+              store.putLastCommit(transaction, new SourceCommit(position.lsn(), Optional.empty()));
+            }
             SubscriptionStore.putSubscription(transaction, subscription);
           });
     } catch (SqlException | TransactionException e) {

@@ -45,6 +45,7 @@ public final class SubscriptionStore {
   private static final Kind<SubscribedTable> TABLE = new Kind<>(4, SubscribedTable.class);
   private static final Kind<CopyPart> PART = new Kind<>(5, CopyPart.class);
   private static final Kind<SourceCommit> LAST_COMMIT = new Kind<>(6, SourceCommit.class);
+  private static final Kind<SourceMarker> MARKER = new Kind<>(7, SourceMarker.class);
 
   private final long id;
 
@@ -96,7 +97,7 @@ public final class SubscriptionStore {
   static void deleteSubscription(Transaction transaction, Subscription subscription) {
     var store = new SubscriptionStore(subscription.id());
     store.removeTables(transaction, store.listTables(transaction));
-    List.of(POSITION, FENCE, STATUS, LAST_COMMIT)
+    List.of(POSITION, FENCE, STATUS, LAST_COMMIT, MARKER)
         .forEach(kind -> transaction.delete(encodeKey(kind, subscription.id())));
     transaction.delete(encodeNameKey(subscription.name()));
   }
@@ -116,6 +117,15 @@ public final class SubscriptionStore {
   /** Needs cluster version 2. Once the record exists, it must change with the position. */
   public void putLastCommit(Transaction transaction, SourceCommit commit) {
     writeRecord(transaction, LAST_COMMIT, encodeKey(LAST_COMMIT, id), commit);
+  }
+
+  public Optional<SourceMarker> findMarker(KeyReader reader) {
+    return readRecord(reader, MARKER, encodeKey(MARKER, id));
+  }
+
+  /** Accompanies the first {@link #putLastCommit}. */
+  public void putMarker(Transaction transaction, SourceMarker marker) {
+    writeRecord(transaction, MARKER, encodeKey(MARKER, id), marker);
   }
 
   public Optional<Fence> findFence(KeyReader reader) {

@@ -36,6 +36,7 @@ final class SubscriptionFormatTest {
       store.putFence(transaction, new SubscriptionStore.Fence(new UUID(1, 2)));
       store.putStatus(transaction, new WorkerStatus(1, 2, 3, 4, "e"));
       store.putLastCommit(transaction, new SourceCommit(299, Optional.of(5L)));
+      store.putMarker(transaction, new SourceMarker(Optional.of(new UUID(3, 4)), 301));
       store.putTable(
           transaction,
           new SubscribedTable(
@@ -55,7 +56,8 @@ final class SubscriptionFormatTest {
               "150b1415031514 01010203040165",
               "150b14150415141509 0109016101741502" + "01016b010203",
               "150b141505151415091501 010901010131000501",
-              "150b1415061514 01ab020105");
+              "150b1415061514 01ab020105",
+              "150b1415071514 010100000000000000030000000000000004ad02");
       SubscriptionStore.deleteSubscription(transaction, subscription);
       assertThat(readEntries(transaction)).isEmpty();
     }

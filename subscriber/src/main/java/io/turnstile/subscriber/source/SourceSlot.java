@@ -6,6 +6,7 @@ import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.parser.Identifiers;
 import io.turnstile.sql.subscription.SourceCommit;
+import io.turnstile.sql.subscription.SourceMarker;
 import io.turnstile.sql.subscription.SourcePosition;
 import io.turnstile.sql.type.UnsignedValues;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
@@ -24,7 +26,7 @@ import org.postgresql.replication.PGReplicationStream;
 public record SourceSlot(Connector connector, String name) {
   static final String GAP_HINT = "Drop the subscription, empty its tables, and create it again.";
 
-  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration QUERY_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration BUSY_RETRY_INTERVAL = Duration.ofMillis(50);
   private static final int BUSY_ATTEMPT_COUNT = 60;
 
@@ -139,7 +141,10 @@ public record SourceSlot(Connector connector, String name) {
    * cannot continue there, because it would otherwise skip the gap without an error.
    */
   public Stream startStream(
-      List<String> publicationNames, SourcePosition position, Optional<SourceCommit> lastCommit) {
+      List<String> publicationNames,
+      SourcePosition position,
+      Optional<SourceCommit> lastCommit,
+      Optional<SourceMarker> marker) {
     SqlConnection connection = connector.connectForReplication(QUERY_TIMEOUT);
     try {
       boolean isPostgres = !connection.isTurnstile();
@@ -152,6 +157,12 @@ public record SourceSlot(Connector connector, String name) {
       if (isKnown) {
         requireSameHistory(connection, server, position);
       }
+      if (marker.isPresent()
+          && repeatedCommit.isPresent()
+          && repeatedCommit.get().timestamp().isEmpty()) {
+        new MarkerCheck(this, repeatedCommit.get().lsn())
+            .requireHistory(marker.get(), publicationNames, position.lsn());
+      }
       Set<Long> widerRootOids = isPostgres ? readWiderRootOids(connection) : Set.of();
       PGReplicationStream messages =
           acquireSlot(
@@ -161,7 +172,7 @@ public record SourceSlot(Connector connector, String name) {
       // With a read timeout, pgjdbc would return from the middle of a message, and lose its start.
       connection.removeReadTimeout();
       // Only now can nothing else advance the slot.
-      long confirmedLsn = UnsignedValues.parseLsn(queryColumn("confirmed_flush_lsn"));
+      long confirmedLsn = readConfirmedLsn();
       if (isKnown && confirmedLsn > position.lsn()) {
         throw createGapError(
             "slot \"%s\" has confirmed_flush_lsn=%s, which is after the applied lsn=%s"
@@ -207,28 +218,37 @@ public record SourceSlot(Connector connector, String name) {
         .collect(Collectors.toSet());
   }
 
-  /** The source releases the slot of a closed connection shortly afterwards. */
   private PGReplicationStream acquireSlot(
       SqlConnection connection, List<String> publicationNames, long startLsn) {
-    String publications =
-        publicationNames.stream().map(Identifiers::quote).collect(Collectors.joining(","));
+    String publications = formatPublicationNames(publicationNames);
+    return retryWhileBusy(
+        () ->
+            connection.call(
+                () ->
+                    connection
+                        .getDriverConnection()
+                        .getReplicationAPI()
+                        .replicationStream()
+                        .logical()
+                        .withSlotName(Identifiers.quote(name))
+                        .withStartPosition(LogSequenceNumber.valueOf(startLsn))
+                        .withSlotOption("proto_version", 1)
+                        .withSlotOption("publication_names", publications.replace("'", "''"))
+                        .withAutomaticFlush(false)
+                        // With 0, the driver looks for input only once a second.
+                        .withStatusInterval(1, TimeUnit.HOURS)
+                        .start()));
+  }
+
+  static String formatPublicationNames(List<String> publicationNames) {
+    return publicationNames.stream().map(Identifiers::quote).collect(Collectors.joining(","));
+  }
+
+  /** The source releases the slot of a closed connection shortly afterwards. */
+  static <T> T retryWhileBusy(Supplier<T> acquisition) {
     for (int attempt = 1; ; attempt++) {
       try {
-        return connection.call(
-            () ->
-                connection
-                    .getDriverConnection()
-                    .getReplicationAPI()
-                    .replicationStream()
-                    .logical()
-                    .withSlotName(Identifiers.quote(name))
-                    .withStartPosition(LogSequenceNumber.valueOf(startLsn))
-                    .withSlotOption("proto_version", 1)
-                    .withSlotOption("publication_names", publications.replace("'", "''"))
-                    .withAutomaticFlush(false)
-                    // With 0, the driver looks for input only once a second.
-                    .withStatusInterval(1, TimeUnit.HOURS)
-                    .start());
+        return acquisition.get();
       } catch (SqlException e) {
         if (e.getState() != SqlState.OBJECT_IN_USE || attempt == BUSY_ATTEMPT_COUNT) {
           throw e;
@@ -239,8 +259,19 @@ public record SourceSlot(Connector connector, String name) {
   }
 
   /** Asks on a new connection, so that it also fails if the source is unreachable. */
-  public boolean isActive() {
-    return queryColumn("active").equals("t");
+  public void requireActive() {
+    if (!queryColumn("active").equals("t")) {
+      throw new SqlException(SqlState.CONNECTION_FAILURE, "the source has ended the stream");
+    }
+  }
+
+  long readConfirmedLsn() {
+    String lsn = queryColumn("confirmed_flush_lsn");
+    if (lsn.isEmpty()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "replication slot \"" + name + "\" does not exist");
+    }
+    return UnsignedValues.parseLsn(lsn);
   }
 
   private String queryColumn(String columnName) {
