@@ -28,6 +28,4 @@ either release can start it.
 - An LSN of another *restored* cluster lies in this one's log with a probability of its length over 2^43: 0.04% after a day at 40,000 txn/s.
   That of a cluster that began at 0 never does in its first 7 years at that rate.
 - Nothing records whether a cluster was restored. One that reaches its own such position from 0 would refuse a consumer that is still before it.
-- `recover` keeps the positions. It marks every slot as lost instead, and that error demands a new copy. A new slot refuses
-  an LSN through the recovery's position. That of a discarded commit is refused only until the log passes it, so a consumer that keeps it
-  despite the error still skips. Ending that needs an LSN offset for each history in the membership view.
+- `recover` keeps the positions. It marks every slot as lost, and [offsets the LSNs](bugs/new-slot-accepted-discarded-lsn.md) instead.

@@ -3,6 +3,7 @@ package io.turnstile.backup;
 import io.turnstile.changefeed.decoding.ChangeDecoder;
 import io.turnstile.changefeed.decoding.ChangeListener;
 import io.turnstile.log.Batch;
+import io.turnstile.sql.replication.Lsns;
 import io.turnstile.sql.replication.PublishedTable;
 import io.turnstile.sql.replication.RowChange;
 import java.util.ArrayDeque;
@@ -31,7 +32,7 @@ final class RowDump implements ChangeListener {
     this.entryVisitor = entryVisitor;
     this.rowVisitor = rowVisitor;
     this.warningConsumer = warningConsumer;
-    decoder = new ChangeDecoder(chunks, this, 0);
+    decoder = new ChangeDecoder(chunks, this, Lsns.INITIAL, 0);
   }
 
   /** Returns false once {@code entryVisitor} has. */

@@ -1,13 +1,12 @@
 package io.turnstile.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.turnstile.server.ClusterStatus;
+import io.turnstile.sql.type.UnsignedValues;
 import io.turnstile.testing.KnownIssue;
 import io.turnstile.workload.Queries;
 import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** A forced recovery has discarded commits that the consumer of a slot had received. */
 @Execution(ExecutionMode.CONCURRENT)
 final class LostSlotTest {
+  private static final int DISCARDED_COMMIT_COUNT = 50;
   private static final String CREATE_SLOT =
       "SELECT pg_create_logical_replication_slot('orders_feed', 'pgoutput')";
 
@@ -45,7 +45,7 @@ final class LostSlotTest {
     try (Connection connection = testCluster.connect(voter);
         var feed = new FeedClient(cluster.getJdbcUrl(voter))) {
       feed.startStream("orders_feed", "p", 0);
-      for (int index = 0; index < 50; index++) {
+      for (int index = 0; index < DISCARDED_COMMIT_COUNT; index++) {
         Queries.execute(connection, "INSERT INTO t DEFAULT VALUES");
         consumerLsn = feed.readTransaction().getLast().lsn();
       }
@@ -78,13 +78,35 @@ final class LostSlotTest {
         var feed = new FeedClient(cluster.getJdbcUrl(survivor))) {
       Queries.execute(connection, "SELECT pg_drop_replication_slot('orders_feed')");
       Queries.execute(connection, CREATE_SLOT);
-      do {
-        Queries.execute(connection, "INSERT INTO t DEFAULT VALUES");
-      } while (FeedClient.readCurrentLsn(connection) <= consumerLsn);
-      SQLException refusal =
-          catchThrowableOfType(
-              SQLException.class, () -> feed.startStream("orders_feed", "p", consumerLsn));
-      KnownIssue.expectFailure(() -> assertThat((Throwable) refusal).isNotNull());
+      long firstLsn = FeedClient.readCurrentLsn(connection);
+      for (int index = 0; index < 4 * DISCARDED_COMMIT_COUNT; index++) {
+        Queries.execute(connection, "INSERT INTO t VALUES (" + index + ")");
+      }
+      long lastLsn = FeedClient.readCurrentLsn(connection);
+      assertThat(lastLsn).isGreaterThan(consumerLsn);
+      PublisherTest.assertFails(() -> feed.startStream("orders_feed", "p", consumerLsn), "22023");
+      PublisherTest.assertFails(
+          () ->
+              Queries.execute(
+                  connection,
+                  "SELECT pg_replication_slot_advance('orders_feed', '%s')"
+                      .formatted(UnsignedValues.formatLsn(consumerLsn))),
+          "22023");
+
+      // SQL and the stream agree on the LSNs of the new history.
+      feed.startStream("orders_feed", "p", lastLsn);
+      Queries.execute(connection, "INSERT INTO t VALUES (-1)");
+      long endLsn = FeedClient.readCurrentLsn(connection);
+      assertThat(feed.readTransaction())
+          .filteredOn(message -> message.lsn() != 0)
+          .hasSize(3)
+          .allSatisfy(message -> assertThat(message.lsn()).isBetween(lastLsn + 1, endLsn));
+      assertThat(
+              FeedClient.parseLsn(
+                  PublisherTest.query(
+                          connection, "SELECT confirmed_flush_lsn FROM pg_replication_slots")
+                      .getFirst()))
+          .isBetween(consumerLsn + 1, firstLsn);
     }
   }
 }

@@ -64,6 +64,12 @@ final class MixedReleaseRecoveryTest {
     assertThat(result.get()).contains("from node 2", "Recovered");
     cluster.waitUntilServing(cluster.getNodes().subList(1, 3), TIMEOUT);
     assertThat(countSeats(cluster.getNode(2))).isEqualTo(1);
+    // The previous release knows no LSN offset, so a recovery before finalize has none.
+    for (LocalNode node : cluster.getNodes().subList(1, 3)) {
+      try (Connection connection = testCluster.connect(node)) {
+        assertThat(FeedClient.readCurrentLsn(connection)).isLessThan(1L << 40);
+      }
+    }
   }
 
   private long countSeats(LocalNode node) throws Exception {

@@ -665,7 +665,7 @@ final class PublisherTest {
   @Test
   void logDumpCountsAndPrintsTheLoggedChanges() throws Exception {
     execute("CREATE PUBLICATION p FOR TABLE t");
-    String from = Long.toString(Lsns.getCompletePosition(readCurrentLsn()) + 1);
+    String from = Long.toString(Lsns.INITIAL.getCompletePosition(readCurrentLsn()) + 1);
     beginTransaction(LARGE_INSERT.formatted(100_000)).rollback();
     execute(
         LARGE_INSERT.formatted(1)

@@ -1,6 +1,7 @@
 package io.turnstile.log;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -18,8 +19,14 @@ public record TermHistory(List<Entry> entries) {
    * @param position the end of the term's first batch, which has no transaction; or the last commit
    *     of the recovered log, after which the recovery discards every other history
    * @param nonce distinguishes two histories in which the same term began at the same position
+   * @param lsnOffset what a feed adds to the positions of the history that a recovery begins; 0 for
+   *     a term, and before cluster version 2
    */
-  public record Entry(long term, LogPosition position, long nonce) {
+  public record Entry(long term, LogPosition position, long nonce, long lsnOffset) {
+    public Entry(long term, LogPosition position, long nonce) {
+      this(term, position, nonce, 0);
+    }
+
     public boolean isRecovery() {
       return term % Terms.RECOVERY_GAP == 0;
     }
@@ -41,6 +48,12 @@ public record TermHistory(List<Entry> entries) {
 
   /** Bounds a view's size. A node that has missed more terms cannot rejoin with its log. */
   public static final int MAX_TERM_COUNT = 4096;
+
+  /** The positions of 20 days at 40,000 txn/s, which exceed those that a recovery discards. */
+  private static final long MIN_LSN_GAP = 1L << 36;
+
+  /** Keeps the LSNs of a restored cluster positive. It takes over 60 recoveries to wrap around. */
+  private static final long LSN_OFFSET_MODULUS = 1L << 43;
 
   /** Appends a term, and drops the oldest one beyond the limit. Recoveries are never dropped. */
   public TermHistory withTerm(Entry entry) {
@@ -64,9 +77,29 @@ public record TermHistory(List<Entry> entries) {
         Stream.of(
                 entries,
                 superseded,
-                List.of(new Entry(recovery.term(), position, recovery.nonce())))
+                List.of(
+                    new Entry(recovery.term(), position, recovery.nonce(), recovery.lsnOffset())))
             .flatMap(List::stream)
             .toList());
+  }
+
+  /** Returns the {@link Entry#lsnOffset} of the history with {@code recoveryCount}. */
+  public long getLsnOffset(long recoveryCount) {
+    return entries.stream()
+        .filter(
+            entry -> entry.isRecovery() && Terms.getRecoveryCount(entry.term()) <= recoveryCount)
+        .max(Comparator.comparingLong(Entry::term))
+        .map(Entry::lsnOffset)
+        .orElse(0L);
+  }
+
+  /**
+   * Returns the offset of a further recovery. Its random {@code nonce} also separates it from a
+   * recovery that this history does not know.
+   */
+  public long chooseLsnOffset(long nonce) {
+    return (getLsnOffset(Long.MAX_VALUE) + MIN_LSN_GAP + Math.floorMod(nonce, MIN_LSN_GAP))
+        % LSN_OFFSET_MODULUS;
   }
 
   /** Returns the entries that begin at or before {@code position}. */

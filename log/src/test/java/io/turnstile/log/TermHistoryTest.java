@@ -59,6 +59,22 @@ final class TermHistoryTest {
   }
 
   @Test
+  void eachRecoveryHasItsOwnLsnOffset() {
+    TermHistory history = SHARED;
+    long previousOffset = 0;
+    for (int count = 1; count <= 60; count++) {
+      long nonce = Long.MAX_VALUE - count;
+      var recovery =
+          new Entry(
+              count * Terms.RECOVERY_GAP, LogPosition.ZERO, nonce, history.chooseLsnOffset(nonce));
+      history = history.withRecovery(recovery, history);
+      assertThat(history.getLsnOffset(count - 1)).isEqualTo(previousOffset);
+      assertThat(history.getLsnOffset(count)).isBetween(previousOffset + (1L << 36), 1L << 43);
+      previousOffset = history.getLsnOffset(count);
+    }
+  }
+
+  @Test
   void logBeforeTheOldestTermIsNotReplaceableAndRecoveriesStay() {
     TermHistory own = addTerm(addRecovery(SHARED, 10, 1), RECOVERY_TERM + 1, 13, 0);
     TermHistory later = own;

@@ -50,6 +50,7 @@ public final class ChangeDecoder {
 
   private final BatchSource source;
   private final ChangeListener listener;
+  private final Lsns lsns;
   private final long startPosition;
   private final Map<RowChanges.Table, DecodedTable> tables = new HashMap<>();
 
@@ -63,7 +64,8 @@ public final class ChangeDecoder {
   private final List<PublicationEvent> inferredEvents = new ArrayList<>();
 
   /** {@code listener} receives only the commits after {@code startPosition}. */
-  public ChangeDecoder(BatchSource source, ChangeListener listener, long startPosition) {
+  public ChangeDecoder(BatchSource source, ChangeListener listener, Lsns lsns, long startPosition) {
+    this.lsns = lsns;
     this.source = source;
     this.listener = listener;
     this.startPosition = startPosition;
@@ -225,7 +227,7 @@ public final class ChangeDecoder {
     public void visitChange(DecodedTable table, BinaryReader change) {
       RowChange decoded = RowChange.read(change, table.types);
       // An event takes an LSN too, so that every release numbers the other changes alike.
-      long lsn = Lsns.getChangeLsn(position, changeIndex++);
+      long lsn = lsns.getChangeLsn(position, changeIndex++);
       if (PublicationEvent.isEventTable(table.table)) {
         inferredEvents.clear();
         listener.acceptPublicationEvent(PublicationEvent.decode(decoded));

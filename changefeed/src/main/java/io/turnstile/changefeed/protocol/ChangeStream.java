@@ -49,6 +49,7 @@ final class ChangeStream implements ChangeListener {
   private final ClusterSlots slots;
   private final ReplicationClient client;
   private final ExecutionContext context;
+  private final Lsns lsns;
   private final PgOutputWriter writer;
 
   /** Non-null from {@code CopyBothResponse}, which precedes every call of the listener. */
@@ -77,7 +78,8 @@ final class ChangeStream implements ChangeListener {
     this.slots = slots;
     this.client = client;
     this.context = context;
-    writer = new PgOutputWriter(command.isBinary(), context.getOutputStyle());
+    lsns = slots.getLsns();
+    writer = new PgOutputWriter(lsns, command.isBinary(), context.getOutputStyle());
   }
 
   /** Returns after the consumer's {@code CopyDone}, when the slot is free again. */
@@ -85,7 +87,8 @@ final class ChangeStream implements ChangeListener {
     var request =
         new SlotReader.Request(
             command.slotName(),
-            Lsns.getCompletePosition(command.startLsn()),
+            lsns,
+            lsns.getCompletePosition(command.startLsn()),
             this,
             client::terminateConnection);
     try (SlotReader reader = slots.acquireSlot(request, context)) {
@@ -95,6 +98,7 @@ final class ChangeStream implements ChangeListener {
           new RequestedPublications(
               command.publicationNames(),
               catalog,
+              lsns,
               search -> reader.readAhead(search, catalog.position(), () -> continueSearch(search)));
       publications.requireKnownNames();
       started = new Started(reader, publications, new PublicationFilter(publications, writer));
@@ -207,7 +211,7 @@ final class ChangeStream implements ChangeListener {
     if (shouldPing || isReplyRequested || position > announcedPosition) {
       isReplyRequested = false;
       announcedPosition = Math.max(announcedPosition, position);
-      writer.writeKeepalive(Lsns.getEndLsn(position), shouldPing);
+      writer.writeKeepalive(lsns.getEndLsn(position), shouldPing);
     }
     flushMessages();
   }
@@ -226,7 +230,7 @@ final class ChangeStream implements ChangeListener {
   private void handleFeedback(ByteBuffer message) {
     char type = message.hasRemaining() ? (char) message.get(0) : '?';
     if (type == 'r' && message.remaining() >= STATUS_UPDATE_BYTES) {
-      getReader().confirmPosition(Lsns.getCompletePosition(message.getLong(FLUSH_LSN_OFFSET)));
+      getReader().confirmPosition(lsns.getCompletePosition(message.getLong(FLUSH_LSN_OFFSET)));
       isReplyRequested |= message.get(STATUS_UPDATE_BYTES - 1) != 0;
     } else if (type != 'h') {
       throw new SqlException(

@@ -44,6 +44,7 @@ final class PgOutputWriter {
 
   private static final long EPOCH_2000_MICROS = 946_684_800_000_000L;
 
+  private final Lsns lsns;
   private final boolean isBinary;
   private final OutputStyle style;
   private BinaryWriter buffer = new BinaryWriter(INITIAL_CAPACITY_BYTES);
@@ -61,7 +62,8 @@ final class PgOutputWriter {
   /** The clock when the buffer received its first message. */
   private long sendTimestamp;
 
-  PgOutputWriter(boolean isBinary, OutputStyle style) {
+  PgOutputWriter(Lsns lsns, boolean isBinary, OutputStyle style) {
+    this.lsns = lsns;
     this.isBinary = isBinary;
     this.style = style;
   }
@@ -133,18 +135,18 @@ final class PgOutputWriter {
 
   /** The transaction's ID is the low 32 bits of {@code position}. */
   void writeBegin(long position, long commitEpochMicros) {
-    startMessage('B', Lsns.getBeginLsn(position));
-    buffer.writeLong(Lsns.getCommitLsn(position));
+    startMessage('B', lsns.getBeginLsn(position));
+    buffer.writeLong(lsns.getCommitLsn(position));
     buffer.writeLong(commitEpochMicros - EPOCH_2000_MICROS);
     buffer.writeInt((int) position);
     endMessage();
   }
 
   void writeCommit(long position, long commitEpochMicros) {
-    startMessage('C', Lsns.getEndLsn(position));
+    startMessage('C', lsns.getEndLsn(position));
     buffer.writeByte(0);
-    buffer.writeLong(Lsns.getCommitLsn(position));
-    buffer.writeLong(Lsns.getEndLsn(position));
+    buffer.writeLong(lsns.getCommitLsn(position));
+    buffer.writeLong(lsns.getEndLsn(position));
     buffer.writeLong(commitEpochMicros - EPOCH_2000_MICROS);
     endMessage();
   }

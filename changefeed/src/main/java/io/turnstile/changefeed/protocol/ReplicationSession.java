@@ -5,7 +5,6 @@ import io.turnstile.runtime.LargeAllocations;
 import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.ResultColumn;
 import io.turnstile.sql.function.SystemFunctions;
-import io.turnstile.sql.replication.Lsns;
 import io.turnstile.sql.session.Session;
 import io.turnstile.sql.type.SqlType;
 import io.turnstile.sql.type.TypeModifiers;
@@ -80,7 +79,8 @@ public final class ReplicationSession {
 
   private void identifySystem(ExecutionContext context) {
     String systemId = Long.toString(slots.getClusterId().getMostSignificantBits() >>> 1);
-    String lsn = Lsns.formatEndLsn(slots.readCurrentPosition(context));
+    long position = slots.readCurrentPosition(context);
+    String lsn = slots.getLsns().formatEndLsn(position);
     client.sendRow(
         SYSTEM_COLUMNS, new Object[] {systemId, TIMELINE, lsn, SystemFunctions.DATABASE_NAME});
     client.sendCommandComplete("IDENTIFY_SYSTEM");
@@ -94,7 +94,7 @@ public final class ReplicationSession {
           ClusterSlots.CreatedSlot slot =
               slots.createSlot(
                   create.name(), create.pluginName(), create.isTemporary(), shouldExport, context);
-          row[1] = Lsns.formatEndLsn(slot.getPosition());
+          row[1] = slots.getLsns().formatEndLsn(slot.getPosition());
           row[2] = shouldExport ? slot.getSnapshotName() : null;
           return slot.view();
         };

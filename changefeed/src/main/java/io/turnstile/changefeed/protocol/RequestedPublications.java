@@ -101,11 +101,16 @@ final class RequestedPublications {
 
   private final List<Entry> entries;
   private final long catalogPosition;
+  private final Lsns lsns;
   private final Consumer<PublicationSearch> searchRunner;
 
   /** {@code searchRunner} feeds a search the log from the stream's position to the catalog's. */
   RequestedPublications(
-      Set<String> names, CatalogPublications catalog, Consumer<PublicationSearch> searchRunner) {
+      Set<String> names,
+      CatalogPublications catalog,
+      Lsns lsns,
+      Consumer<PublicationSearch> searchRunner) {
+    this.lsns = lsns;
     this.searchRunner = searchRunner;
     catalogPosition = catalog.position();
     entries =
@@ -170,7 +175,7 @@ final class RequestedPublications {
         throw new SqlException(
                 SqlState.UNDEFINED_OBJECT,
                 "publication \"%s\" does not exist from %s on"
-                    .formatted(entry.name, Lsns.formatEndLsn(position)))
+                    .formatted(entry.name, lsns.formatEndLsn(position)))
             .withHint(GAP_HINT);
       }
       if (entry.state == null && position > catalogPosition) {
@@ -204,11 +209,11 @@ final class RequestedPublications {
     }
   }
 
-  private static SqlException createMissingError(Entry entry) {
+  private SqlException createMissingError(Entry entry) {
     return new SqlException(
             SqlState.UNDEFINED_OBJECT,
             "publication \"%s\" does not exist before %s, and its tables have earlier changes"
-                .formatted(entry.name, Lsns.formatEndLsn(entry.creationPosition)))
+                .formatted(entry.name, lsns.formatEndLsn(entry.creationPosition)))
         .withHint(GAP_HINT + " Alternatively, catch up with a publication that existed then.");
   }
 }

@@ -7,6 +7,7 @@ import io.turnstile.log.LogPosition;
 import io.turnstile.log.Membership;
 import io.turnstile.log.RetentionSlot;
 import io.turnstile.log.TermHistory;
+import io.turnstile.log.Terms;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.sequencer.SlotChange;
 import io.turnstile.sql.ExecutionContext;
@@ -95,6 +96,15 @@ public final class ClusterSlots implements ReplicationSlots {
     return node.getMembership().clusterId();
   }
 
+  @Override
+  public Lsns getLsns() {
+    return getLsns(node.getMembership());
+  }
+
+  private static Lsns getLsns(Membership view) {
+    return new Lsns(view.history().getLsnOffset(Terms.getRecoveryCount(view.term())));
+  }
+
   /** Returns a position that includes every acknowledged commit. */
   public long readCurrentPosition(ExecutionContext context) {
     return context.await(node.origin().requestReadIndex());
@@ -126,6 +136,7 @@ public final class ClusterSlots implements ReplicationSlots {
       descriptions.add(
           new Slot(
               FeedSlots.getName(slot),
+              new Lsns(view.history().getLsnOffset(slot.cursor().recoveryCount())),
               slot.cursor().position().value(),
               Math.max(
                   slot.confirmedPosition().value(), sender.map(Sender::flushedPosition).orElse(0L)),
@@ -217,6 +228,7 @@ public final class ClusterSlots implements ReplicationSlots {
   public long advanceSlot(String name, long position, ExecutionContext context) {
     requirePrivilege(context);
     long endPosition = Math.min(position, readCurrentPosition(context));
+    Lsns lsns = getLsns();
     var discarder =
         new ChangeListener() {
           @Override
@@ -226,14 +238,15 @@ public final class ClusterSlots implements ReplicationSlots {
           public void acceptMissingChunks(long commitPosition, long missingChunkCount) {}
         };
     try (SlotReader reader =
-        acquireSlot(new SlotReader.Request(name, endPosition, discarder, () -> {}), context)) {
+        acquireSlot(
+            new SlotReader.Request(name, lsns, endPosition, discarder, () -> {}), context)) {
       if (endPosition < reader.getFlushedPosition()) {
         throw new SqlException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "cannot advance replication slot to %s, minimum is %s"
                 .formatted(
-                    Lsns.formatEndLsn(endPosition),
-                    Lsns.formatEndLsn(reader.getFlushedPosition())));
+                    lsns.formatEndLsn(endPosition),
+                    lsns.formatEndLsn(reader.getFlushedPosition())));
       }
       // The slot's cursor must stay before the chunks of the transactions that are open there.
       while (reader.getReadPosition() < endPosition) {
@@ -263,6 +276,10 @@ public final class ClusterSlots implements ReplicationSlots {
       FeedSlots.requireContinuable(previous, unused.view);
       if (unused.usage.getLogStatus(previous, unused.view) == LogStatus.LOST) {
         throw FeedSlots.createPurgedError(request.slotName());
+      }
+      if (!request.lsns().equals(getLsns(unused.view))) {
+        throw new SqlException(
+            SqlState.CANNOT_CONNECT_NOW, "this node has yet to apply a forced recovery");
       }
       requireOwnPosition(request.startPosition(), unused.view, context);
       UUID epoch = UUID.randomUUID();
@@ -301,7 +318,7 @@ public final class ClusterSlots implements ReplicationSlots {
               SqlState.INVALID_PARAMETER_VALUE,
               "requested starting point %s is %s"
                   .formatted(
-                      Lsns.formatEndLsn(startPosition),
+                      getLsns(view).formatEndLsn(startPosition),
                       isBefore
                           ? "before the last restore or forced recovery"
                           : "beyond the end of the log"))

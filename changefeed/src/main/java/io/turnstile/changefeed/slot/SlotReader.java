@@ -14,6 +14,7 @@ import io.turnstile.sql.ExecutionContext;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
 import io.turnstile.sql.catalog.InternalTransactions;
+import io.turnstile.sql.replication.Lsns;
 import io.turnstile.sql.replication.ReplicationSlots;
 import java.time.Duration;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class SlotReader implements AutoCloseable {
 
   private final FeedContext node;
   private final RetentionSlot slot;
+  private final Lsns lsns;
   private final ClusterLog log;
   private final RestartPoints restartPoints;
   private final ReplicationSlots.Sender identity;
@@ -85,7 +87,11 @@ public final class SlotReader implements AutoCloseable {
    * @param disconnect ends its connection from another thread
    */
   public record Request(
-      String slotName, long startPosition, ChangeListener listener, Runnable disconnect) {}
+      String slotName,
+      Lsns lsns,
+      long startPosition,
+      ChangeListener listener,
+      Runnable disconnect) {}
 
   /** {@code slot} has this reader's epoch. */
   SlotReader(
@@ -98,6 +104,7 @@ public final class SlotReader implements AutoCloseable {
     this.node = node;
     this.slot = slot;
     this.release = release;
+    lsns = request.lsns;
     disconnect = request.disconnect;
     cursor =
         new Cursor(
@@ -108,7 +115,7 @@ public final class SlotReader implements AutoCloseable {
     sentPosition = Math.max(flushedPosition, request.startPosition);
     log = new ClusterLog(node, limits, request.slotName, context, this::disconnectIfSilent);
     restartPoints = new RestartPoints(cursor);
-    decoder = new ChangeDecoder(log::readBatchAgain, request.listener, sentPosition);
+    decoder = new ChangeDecoder(log::readBatchAgain, request.listener, lsns, sentPosition);
     identity =
         new ReplicationSlots.Sender(
             node.ownNodeId().getAsInt(),
@@ -146,7 +153,7 @@ public final class SlotReader implements AutoCloseable {
    * this.
    */
   public void readAhead(ChangeListener listener, long endPosition, BooleanSupplier shouldContinue) {
-    var aheadDecoder = new ChangeDecoder(log::readBatchAgain, listener, sentPosition);
+    var aheadDecoder = new ChangeDecoder(log::readBatchAgain, listener, lsns, sentPosition);
     Cursor aheadCursor = decoder.findOldestChunk().orElse(cursor);
     while (Math.max(sentPosition, aheadCursor.position().value()) < endPosition
         && shouldContinue.getAsBoolean()) {

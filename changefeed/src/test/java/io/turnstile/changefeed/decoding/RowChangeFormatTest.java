@@ -102,13 +102,13 @@ final class RowChangeFormatTest {
   void lsnsOfPositionAreFixed() {
     assertThat(
             LongStream.of(
-                Lsns.getBeginLsn(5),
-                Lsns.getChangeLsn(5, 0),
-                Lsns.getChangeLsn(5, RowChanges.MAX_CHANGE_COUNT - 1),
-                Lsns.getCommitLsn(5),
-                Lsns.getEndLsn(5)))
+                Lsns.INITIAL.getBeginLsn(5),
+                Lsns.INITIAL.getChangeLsn(5, 0),
+                Lsns.INITIAL.getChangeLsn(5, RowChanges.MAX_CHANGE_COUNT - 1),
+                Lsns.INITIAL.getCommitLsn(5),
+                Lsns.INITIAL.getEndLsn(5)))
         .containsExactly(0x100001L, 0x100002L, 0x13D091L, 0x13FFFFL, 0x140000L);
-    assertThat(Lsns.getCompletePosition(0x13FFFF)).isEqualTo(4);
+    assertThat(Lsns.INITIAL.getCompletePosition(0x13FFFF)).isEqualTo(4);
   }
 
   private static ColumnDefinition createColumn(String name, SqlType type) {

@@ -19,6 +19,7 @@ import io.turnstile.log.TermHistory;
 import io.turnstile.log.Terms;
 import io.turnstile.log.Voter;
 import io.turnstile.runtime.Clock;
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.runtime.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -176,13 +177,17 @@ public final class ForcedRecovery {
     for (Batch batch : keptSuffix) {
       logView = Optional.ofNullable(batch.findLastMembership().orElse(logView.orElse(null)));
     }
+    Membership newest = logView.map(known::merge).orElse(known);
+    long nonce = node.getIo().getRandomLong(Long.MAX_VALUE);
     // A later term can have replaced the kept suffix, and the recovery then discards that term.
     var recovery =
         new TermHistory.Entry(
             request.term(),
             LogPosition.min(kept.position(), point.cursor().position()),
-            node.getIo().getRandomLong(Long.MAX_VALUE));
-    Membership newest = logView.map(known::merge).orElse(known);
+            nonce,
+            newest.clusterVersion().isAtLeast(ClusterVersion.SECOND)
+                ? newest.history().chooseLsnOffset(nonce)
+                : 0);
     return new Membership(
         newest.clusterId(),
         known.position().isAfter(kept.position()) ? known.position() : kept.position().plus(1),

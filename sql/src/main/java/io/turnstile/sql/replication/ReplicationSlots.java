@@ -43,11 +43,13 @@ public interface ReplicationSlots {
   /**
    * A slot.
    *
+   * @param lsns those of the history in which the slot was created
    * @param lagMillis how long this node has had the oldest commit that the slot has not confirmed
    * @param retainedBytes this node's log after {@code restartPosition}
    */
   record Slot(
       String name,
+      Lsns lsns,
       long restartPosition,
       long confirmedPosition,
       LogStatus logStatus,
@@ -57,6 +59,11 @@ public interface ReplicationSlots {
 
   /** Those of an engine that belongs to no cluster. */
   ReplicationSlots NONE = new ReplicationSlots() {};
+
+  /** Returns those of the newest history that this node knows. Does not block. */
+  default Lsns getLsns() {
+    return Lsns.INITIAL;
+  }
 
   default List<Slot> listSlots(ExecutionContext context) {
     return List.of();

@@ -85,7 +85,7 @@ public final class ReplicationFunctions {
           (catalog, _) -> {
             long position = readPosition(catalog);
             catalog.getFrame().getTransaction().retainSnapshot();
-            return Optional.of(ReplicationRows.toLsnValue(position));
+            return Optional.of(ReplicationRows.toLsnValue(getLsns(catalog), position));
           });
     }
     // A transaction has no ID before its commit, where a feed gives it its position.
@@ -118,6 +118,7 @@ public final class ReplicationFunctions {
           (catalog, arguments) -> {
             requireNoStagedRowChanges(catalog);
             return createResult(
+                catalog,
                 arguments,
                 getSlots(catalog)
                     .createSlot(
@@ -133,11 +134,13 @@ public final class ReplicationFunctions {
         createResultType("end_lsn"),
         (catalog, arguments) ->
             createResult(
+                catalog,
                 arguments,
                 getSlots(catalog)
                     .advanceSlot(
                         arguments.getText(0),
-                        Lsns.getCompletePosition(UnsignedValues.toBits(arguments.getNumber(1))),
+                        getLsns(catalog)
+                            .getCompletePosition(UnsignedValues.toBits(arguments.getNumber(1))),
                         catalog.getContext())));
     CatalogFunctions.add(
         DROP_SLOT,
@@ -155,9 +158,10 @@ public final class ReplicationFunctions {
   }
 
   private static Optional<List<List<Object>>> createResult(
-      CatalogFunction.Arguments arguments, long position) {
+      SystemCatalog catalog, CatalogFunction.Arguments arguments, long position) {
     return Optional.of(
-        List.of(List.of(arguments.getText(0), ReplicationRows.toLsnValue(position))));
+        List.of(
+            List.of(arguments.getText(0), ReplicationRows.toLsnValue(getLsns(catalog), position))));
   }
 
   /** A change of a slot is not transactional, so its statement must not be repeated. */
@@ -165,6 +169,10 @@ public final class ReplicationFunctions {
     readPosition(catalog);
     catalog.getContext().preventRetry();
     return catalog.getFrame().getServices().replicationSlots();
+  }
+
+  private static Lsns getLsns(SystemCatalog catalog) {
+    return catalog.getFrame().getServices().replicationSlots().getLsns();
   }
 
   private static long readPosition(SystemCatalog catalog) {

@@ -54,8 +54,8 @@ final class ReplicationRows {
           .set("database", SystemFunctions.DATABASE_NAME)
           .set("active", slot.sender().isPresent())
           .set("active_pid", slot.sender().map(ReplicationSlots.Sender::processId).orElse(null))
-          .set("restart_lsn", isLost ? null : toLsnValue(slot.restartPosition()))
-          .set("confirmed_flush_lsn", toLsnValue(slot.confirmedPosition()))
+          .set("restart_lsn", isLost ? null : toLsnValue(slot.lsns(), slot.restartPosition()))
+          .set("confirmed_flush_lsn", toLsnValue(slot.lsns(), slot.confirmedPosition()))
           .set("wal_status", Strings.toLowerCase(slot.logStatus().name()))
           .set("node_id", slot.sender().map(ReplicationSlots.Sender::nodeId).orElse(null))
           .set("lag", toInterval(slot.lagMillis()))
@@ -74,11 +74,11 @@ final class ReplicationRows {
                 .set("usename", sender.userName())
                 .set("application_name", sender.applicationName())
                 .set("state", sender.isCatchingUp() ? "catchup" : "streaming")
-                .set("sent_lsn", toLsnValue(sender.sentPosition()))
+                .set("sent_lsn", toLsnValue(slot.lsns(), sender.sentPosition()))
                 .set("sync_state", "async")
                 .set("node_id", sender.nodeId());
         for (String step : List.of("write", "flush", "replay")) {
-          row.set(step + "_lsn", toLsnValue(sender.flushedPosition()))
+          row.set(step + "_lsn", toLsnValue(slot.lsns(), sender.flushedPosition()))
               .set(step + "_lag", toInterval(slot.lagMillis()));
         }
       }
@@ -86,8 +86,8 @@ final class ReplicationRows {
   }
 
   /** Returns the {@code pg_lsn} that follows {@code position}. */
-  static long toLsnValue(long position) {
-    return UnsignedValues.fromBits(Lsns.getEndLsn(position));
+  static long toLsnValue(Lsns lsns, long position) {
+    return UnsignedValues.fromBits(lsns.getEndLsn(position));
   }
 
   private static Interval toInterval(long millis) {
