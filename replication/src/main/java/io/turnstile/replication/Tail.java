@@ -11,8 +11,14 @@ public interface Tail {
    * Why the log does not continue.
    *
    * @param hasDiverged whether the sequencer's log contradicts this node's committed log
+   * @param hasSilentPeer whether a member that may continue the log has not answered the search
    */
-  record Loss(String reason, boolean hasDiverged) {}
+  record Loss(String reason, boolean hasDiverged, boolean hasSilentPeer) {
+    /** For a loss that no search has found. */
+    public Loss(String reason, boolean hasDiverged) {
+      this(reason, hasDiverged, false);
+    }
+  }
 
   /**
    * Follows the log from the change log's end cursor. Can be called again after {@link #stop}.

@@ -310,7 +310,11 @@ final class TailFollower implements TailSubscription.Listener {
           view.findMember(view.sequencerNodeId())
               .flatMap(penalties::findRefusal)
               .equals(Optional.of(Refusal.DIVERGED));
-      onTailLost.accept(new Tail.Loss(refused.reason(), hasDiverged));
+      boolean hasSilentPeer =
+          view.members().stream()
+              .filter(member -> member.nodeId() != nodeId && !member.isDisplaced())
+              .anyMatch(member -> !refused.respondingNodeIds().contains(member.nodeId()));
+      onTailLost.accept(new Tail.Loss(refused.reason(), hasDiverged, hasSilentPeer));
     }
   }
 

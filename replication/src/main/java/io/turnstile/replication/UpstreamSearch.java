@@ -35,8 +35,11 @@ final class UpstreamSearch {
 
     /**
      * No node can continue. {@code isUnanimous} tells that every voter and serving node refused.
+     * {@code respondingNodeIds} includes the nodes without a log.
      */
-    record Refused(LogPosition position, String reason, boolean isUnanimous) implements Outcome {}
+    record Refused(
+        LogPosition position, String reason, boolean isUnanimous, Set<Integer> respondingNodeIds)
+        implements Outcome {}
   }
 
   /**
@@ -60,6 +63,7 @@ final class UpstreamSearch {
   private final Consumer<Outcome> onOutcome;
   private final Map<Integer, Member> probedMembers = new LinkedHashMap<>();
   private final Set<Integer> pendingNodeIds = new HashSet<>();
+  private final Set<Integer> respondingNodeIds = new HashSet<>();
   private final Map<Integer, Answer> answers = new HashMap<>();
   private boolean isWaitOver;
   private boolean isDone;
@@ -98,6 +102,7 @@ final class UpstreamSearch {
         eventLoop.onCompletion(
             TailProtocol.sendProbe(context.network(), member),
             status -> {
+              respondingNodeIds.add(member.nodeId());
               status
                   .bounds()
                   // A log from before this log's forced recovery can neither continue nor refute
@@ -208,7 +213,10 @@ final class UpstreamSearch {
             .filter(UpstreamSearch::isAuthoritative)
             .allMatch(this::hasRefused);
     return new Outcome.Refused(
-        query.position, reason + ", and no other node can continue from there", isUnanimous);
+        query.position,
+        reason + ", and no other node can continue from there",
+        isUnanimous,
+        Set.copyOf(respondingNodeIds));
   }
 
   /** Whether the node has the next batch, but is busy or is repairing it. */

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A copy finishes while a peer stays slow, and after a restart in any of its phases. The voter's
@@ -171,8 +172,9 @@ final class JoinLivenessTest {
     assertServes();
   }
 
-  @Test
-  void logThatAnArchiveNeedsIsKeptWhileASilentPeerMayContinueIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void logThatAnArchiveNeedsIsKeptWhileASilentPeerMayContinueIt(boolean isMarkedDown) {
     startCluster(1, /* keepsLog= */ false);
     cluster.addNonVoters(1, 0);
     replica = cluster.getNodes().getLast();
@@ -187,7 +189,8 @@ final class JoinLivenessTest {
         () ->
             getLog(voter).getLastBounds().start().position().isAfter(logEnd.position().plus(100)));
     getLog(voter).createPin(getLog(voter).getLastBounds().start().position());
-    peer.getProcess().setPaused(true);
+    peer.getProcess().setPaused(isMarkedDown);
+    cluster.getLinks().blockDirection(peer.getHost(), replica.getHost());
     simulation.runFor(Duration.ofSeconds(20));
     replica.startProcess();
     waitUntil(replica::isStarted);
@@ -202,6 +205,7 @@ final class JoinLivenessTest {
     assertThat(hasPurged(replica, logEnd)).isFalse();
 
     peer.getProcess().setPaused(false);
+    cluster.getLinks().unblockAll();
     assertServes();
     assertThat(hasPurged(replica, logEnd)).isFalse();
   }

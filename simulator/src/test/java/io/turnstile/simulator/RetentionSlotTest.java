@@ -19,6 +19,7 @@ import io.turnstile.server.NodeCore;
 import io.turnstile.server.backup.ArchiveMonitor;
 import io.turnstile.server.backup.BackupProtocol;
 import io.turnstile.server.backup.BackupSource;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import java.nio.file.Path;
@@ -143,8 +144,44 @@ final class RetentionSlotTest {
     var _ = acquireSlot();
     SimulatedNode source = cluster.findLeader().orElseThrow();
     SimulatedNode lagging = findFollower();
-    String voterSlotName = "voter-" + lagging.getHeldNodeId();
     long joinBytes = lagging.getStatus().orElseThrow().snapshotBytesReceived();
+    leaveVoterWithADamagedSource(source, lagging, hasArchive);
+    if (hasArchive) {
+      assertThat(simulation.pollUntil(source::isServing, PURGE_DELAY)).isFalse();
+      assertThat(lagging.getStatus().orElseThrow().snapshotBytesReceived()).isEqualTo(joinBytes);
+      var _ = registerBackupHandlers(source);
+      requestDropWithoutMajority(source);
+    }
+
+    waitUntil(() -> source.isServing() && lagging.isServing());
+    assertThat(lagging.getStatus().orElseThrow().snapshotBytesReceived()).isGreaterThan(joinBytes);
+    lagging.checkContents();
+  }
+
+  /** The stopped third voter continues the lagging one's log, but no write waits for a consumer. */
+  @Test
+  void aVoterThatTheMajorityNeedsKeepsTheLogOfASlot() {
+    startVoters(3);
+    cluster.setShardDiskBytes(16 << 20);
+    LogPosition position = acquireSlot();
+    SimulatedNode source = cluster.findLeader().orElseThrow();
+    SimulatedNode lagging = findFollower();
+    getLog(lagging).createPin(position);
+    lagging
+        .getCore()
+        .getLifecycle()
+        .setUnarchivedLogCheck(_ -> CompletableFuture.completedFuture(true));
+    leaveVoterWithADamagedSource(source, lagging, /* hasArchive= */ false);
+
+    waitUntil(source::isServing);
+    waitUntil(lagging::isServing);
+    LogPosition logStart = getLogStart(lagging);
+    KnownIssue.expectFailure(() -> assertThat(logStart.isAfter(position)).isFalse());
+  }
+
+  private void leaveVoterWithADamagedSource(
+      SimulatedNode source, SimulatedNode lagging, boolean hasArchive) {
+    String voterSlotName = "voter-" + lagging.getHeldNodeId();
     // Paused instead of stopped, because its open gate must accept the restarted voter's mark.
     lagging.markFaulted();
     lagging.getProcess().setPaused(true);
@@ -163,16 +200,6 @@ final class RetentionSlotTest {
 
     source.startProcess();
     lagging.getProcess().setPaused(false);
-    if (hasArchive) {
-      assertThat(simulation.pollUntil(source::isServing, PURGE_DELAY)).isFalse();
-      assertThat(lagging.getStatus().orElseThrow().snapshotBytesReceived()).isEqualTo(joinBytes);
-      var _ = registerBackupHandlers(source);
-      requestDropWithoutMajority(source);
-    }
-
-    waitUntil(() -> source.isServing() && lagging.isServing());
-    assertThat(lagging.getStatus().orElseThrow().snapshotBytesReceived()).isGreaterThan(joinBytes);
-    lagging.checkContents();
   }
 
   @ParameterizedTest

@@ -73,6 +73,9 @@ public final class GenerationReplacer {
 
   private static final Duration SILENT_PEER_INTERVAL = Duration.ofSeconds(5);
 
+  /** Outlasts an election. */
+  private static final Duration COMMIT_PROBE_TIMEOUT = Duration.ofSeconds(10);
+
   /** After this many checks in which the build has not advanced, it counts as stalled. */
   private static final int MAX_STALLED_CHECK_COUNT = 10;
 
@@ -325,17 +328,29 @@ public final class GenerationReplacer {
    */
   private void installUnlessLogIsNeeded() {
     boolean hasDiverged = findLoss().filter(Tail.Loss::hasDiverged).isPresent();
+    boolean hasDownPeer = lostTail != null && (lostTail.hadSilentPeer() || hasSilentPeer());
     if (lostTail == null
-        || !(hasDiverged || lostTail.hadSilentPeer() || hasSilentPeer())
-        || !haveOtherVotersQuorum()) {
+        || !(hasDiverged || hasDownPeer || lostTail.loss().hasSilentPeer())
+        || (isVoter() && !haveOtherVotersQuorum())) {
       installSuccessor();
       return;
     }
+    // Without a majority nobody is marked down, so a silent peer can be a voter that counts as
+    // live.
+    boolean needsCommitProbe = isVoter() && !hasDiverged && !hasDownPeer;
     steps.runStep(
         "check whether an archive or a feed needs the log",
-        observer::hasUnarchivedLog,
-        hasUnarchivedLog -> {
-          if (!hasUnarchivedLog) {
+        () ->
+            observer
+                .hasUnarchivedLog()
+                .thenComposeAsync(
+                    hasUnarchivedLog ->
+                        hasUnarchivedLog && needsCommitProbe
+                            ? probeCommit()
+                            : CompletableFuture.completedFuture(hasUnarchivedLog),
+                    loop),
+        shouldKeepLog -> {
+          if (!shouldKeepLog) {
             installSuccessor();
             return;
           }
@@ -344,7 +359,7 @@ public final class GenerationReplacer {
                 "Keeping the log, whose end a forced recovery has discarded, because no voter has its earlier part, which an archive has not read. Run 'turnstile log archive', or give up that log with 'turnstile log release'");
           } else {
             logger.warn(
-                "Keeping the log, which an archive or a feed has not read, because a member that is down may continue it. Start that member, run the slot's reader, or drop the slot");
+                "Keeping the log, which an archive or a feed has not read, because a member that does not answer may continue it. Start that member, run the slot's reader, or drop the slot");
             if (!isTailRunning) {
               startTail();
             }
@@ -352,6 +367,22 @@ public final class GenerationReplacer {
           steps.runStepAfter(
               SILENT_PEER_INTERVAL, Optional.ofNullable(builder).orElseThrow()::start);
         });
+  }
+
+  /** Completes with whether the cluster commits within {@link #COMMIT_PROBE_TIMEOUT}. */
+  private CompletableFuture<Boolean> probeCommit() {
+    CompletableFuture<Boolean> result =
+        node.sequencerClient().appendBarrier(progress.getNodeId(), false).thenApply(_ -> true);
+    loop.schedule(COMMIT_PROBE_TIMEOUT, () -> result.complete(false));
+    return result;
+  }
+
+  private boolean isVoter() {
+    return node.membershipView()
+        .getMembership()
+        .flatMap(view -> view.findMember(progress.getNodeId()))
+        .filter(Member::isVoter)
+        .isPresent();
   }
 
   private Stream<Member> listPeers() {
