@@ -30,6 +30,8 @@ The mark now records that too.
 table. Clients cannot write a table during its copy. A source that detaches partitions more often than a copy takes never finishes it.
 
 **Not covered.** An unpublished update of a copied row, and unpublished insertions and deletions that cancel out. `migrate cutover` compares those.
+That is inherent in logical replication, and no effect of resuming: the source can make the same change just after the single snapshot of an
+uninterrupted copy, or after any comparison, and the stream carries nothing of it. Only a source that stops changing can be proved equal.
 
 ## The source's history
 

@@ -14,7 +14,6 @@ copying it. Such a table is not counted, and is not truncated after a mismatch. 
 clients write, and leaves the copy at an error for good.
 
 **Not covered.** A copy that began before `finalize` has no mark. With a key it stops with an error at the additional rows, and deletes
-nothing. Without a key its restart still truncates a `READ ONLY` table, as in 0.4.0. Any restart without a key truncates a table that has
-exactly the copied row count.
+nothing. Without a key its restart still truncates a `READ ONLY` table, as in 0.4.0.
 
 **Test.** `SubscriptionCopyTest.resumedCopyKeepsTheRowsOfAFormerSubscription` and `restartedKeylessCopyKeepsTheRowsOfAFormerSubscription`.

@@ -8,8 +8,8 @@ without the row. The deletion of that row then removed another.
 **Cause.** A lookup compared only the columns of the target's index, and the copy skipped whatever it found.
 
 **Fix.** A lookup compares every column of an index identity, and the copy skips only an identical row. With `REPLICA IDENTITY FULL` the
-tail still finds a row by the target's key alone, as PostgreSQL does, because clients may change its other columns. So does
-it if [a partition's identity is narrower than its root's](partition-change-stopped-subscription.md).
+tail still finds a row by the target's key alone, as PostgreSQL does, because clients may change its other columns.
+[A partition's narrower identity](partition-change-hit-other-row.md) replaces its root's.
 
 **Test.** `SubscriptionCopyTest.rowsThatViolateANarrowerTargetKeyKeepTheTableUnready` and
 `deletionOfAMissingRowKeepsAnotherWithItsTargetKey`.

@@ -33,6 +33,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Execution(ExecutionMode.SAME_THREAD)
 final class SubscriptionCopyTest {
+  private static final String INSERTION = "INSERT INTO t VALUES (-1)";
+
   /** A batch of the copy has about 900 rows with this value. */
   private static final String VALUE = "repeat('x', 1000)";
 
@@ -323,7 +325,7 @@ final class SubscriptionCopyTest {
   void resumedCopyKeepsTheRowsOfAFormerSubscription(boolean isRefreshed) throws Exception {
     pair.executeOnBoth("CREATE TABLE t (id int PRIMARY KEY, k int, v text)");
     interruptCopy();
-    applyRowOfSecondSubscription(isRefreshed);
+    applyRowOfSecondSubscription(INSERTION, isRefreshed);
     assertFails(() -> pair.executeOnTarget("INSERT INTO t VALUES (-2)"), "25006");
     pair.executeOnTarget("ALTER TABLE t DROP CONSTRAINT stop");
     pair.executeOnTarget("ALTER SUBSCRIPTION s ENABLE");
@@ -332,11 +334,13 @@ final class SubscriptionCopyTest {
     pair.executeOnTarget("INSERT INTO t VALUES (-2)");
   }
 
-  @Test
-  void restartedKeylessCopyKeepsTheRowsOfAFormerSubscription() throws Exception {
+  /** With {@code UPDATE}, the table keeps its row count. */
+  @ParameterizedTest
+  @ValueSource(strings = {INSERTION, "UPDATE t SET id = -1"})
+  void restartedKeylessCopyKeepsTheRowsOfAFormerSubscription(String change) throws Exception {
     pair.executeOnBoth("CREATE TABLE t (id int, k int, v text)");
     interruptCopy();
-    applyRowOfSecondSubscription(false);
+    applyRowOfSecondSubscription(change, false);
     pair.executeOnTarget("ALTER TABLE t DROP CONSTRAINT stop");
     pair.executeOnTarget("ALTER SUBSCRIPTION s ENABLE");
     pair.waitUntil(
@@ -350,17 +354,21 @@ final class SubscriptionCopyTest {
    *
    * @param isRefreshed whether a refresh first removes {@code t} from the second subscription
    */
-  private void applyRowOfSecondSubscription(boolean isRefreshed) throws Exception {
+  private void applyRowOfSecondSubscription(String change, boolean isRefreshed) throws Exception {
     pair.executeOnTarget("ALTER SUBSCRIPTION s DISABLE");
     pair.executeOnSource("CREATE DATABASE second");
     try (Connection source =
         DriverManager.getConnection(postgres.getJdbcUrl().replace("/postgres?", "/second?"))) {
       var second = new SubscriptionPair(source, pair.target());
-      second.executeOnSource("CREATE TABLE t (id int); CREATE PUBLICATION p FOR TABLE t");
+      second.executeOnSource(
+          "CREATE TABLE t (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE t");
+      second.executeOnSource(
+          "INSERT INTO t VALUES (%s)"
+              .formatted(query(pair.target(), "SELECT min(id) FROM t").getFirst()));
       second.executeOnTarget(
           "CREATE SUBSCRIPTION second CONNECTION '%s' PUBLICATION p WITH (copy_data = false)"
               .formatted(postgres.getConnectionString().replace("=postgres", "=second")));
-      second.executeOnSource("INSERT INTO t VALUES (-1)");
+      second.executeOnSource(change);
       second.waitUntil(
           "the row is applied",
           () -> !query(pair.target(), "SELECT FROM t WHERE id < 0").isEmpty());

@@ -4,11 +4,13 @@ import static io.turnstile.cli.PublisherTest.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.cli.LocalCluster.NodeOptions;
+import io.turnstile.testing.KnownIssue;
 import io.turnstile.workload.Queries;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterAll;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A subscription to PostgreSQL 18 applies every change, or stays stopped at the gap. */
@@ -141,6 +144,59 @@ final class SubscriptionStreamTest {
     pair.executeOnSource(change);
     waitForChangeOrError();
     assertThat(query(pair.target(), "TABLE u ORDER BY id")).containsExactly("1|9|0", "2|1|0");
+  }
+
+  /** The partitions have the identities {@code (id, region)} and {@code (id, zone)}. */
+  @ParameterizedTest
+  @CsvSource({
+    "UPDATE u SET n = 1 WHERE id = 1, 9, 9, false",
+    "DELETE FROM u WHERE id = 1, 9, 1, false",
+    "UPDATE u SET region = 2 WHERE id = 1, 9, 1, false",
+    "UPDATE u SET zone = 2 WHERE id = 1, 1, 1, true",
+    "UPDATE u SET region = 2 WHERE id = 1, 1, 1, true",
+    "UPDATE u SET region = 2 WHERE id = 11, 1, 1, true",
+    "DELETE FROM u WHERE id = 11, 1, 1, true"
+  })
+  void narrowerIdentityOfAPartitionIsComparedBeyondTheTargetKey(
+      String change, int targetRegion, int targetZone, boolean isSameRow) throws Exception {
+    List<String> originalRows = subscribeToPartitionsWithTwoIdentities(targetRegion, targetZone);
+    pair.executeOnSource(change);
+    waitForChangeOrError();
+    assertThat(query(pair.target(), "TABLE u ORDER BY id"))
+        .isEqualTo(isSameRow ? query(pair.source(), "TABLE u ORDER BY id") : originalRows);
+  }
+
+  /** The stream has the same message for an update of {@code region} in the other partition. */
+  @Test
+  void updateChangesNoRowThatHasOnlyTheIdentityOfAnotherPartition() throws Exception {
+    List<String> originalRows = subscribeToPartitionsWithTwoIdentities(9, 1);
+    pair.executeOnSource("UPDATE u SET n = 1 WHERE id = 1");
+    waitForChangeOrError();
+    List<String> rows = query(pair.target(), "TABLE u ORDER BY id");
+    KnownIssue.expectFailure(() -> assertThat(rows).isEqualTo(originalRows));
+  }
+
+  /** Returns the target's rows. The parameters are values of its row with {@code id = 1}. */
+  private List<String> subscribeToPartitionsWithTwoIdentities(int targetRegion, int targetZone)
+      throws Exception {
+    pair.executeOnSource(
+        """
+        CREATE TABLE u (id int, region int, zone int, n int, PRIMARY KEY (id, region, zone))
+          PARTITION BY RANGE (id);
+        CREATE TABLE u1 PARTITION OF u FOR VALUES FROM (0) TO (10); CREATE TABLE u2 PARTITION OF u DEFAULT;
+        CREATE UNIQUE INDEX u1_key ON u1 (id, region); ALTER TABLE u1 REPLICA IDENTITY USING INDEX u1_key;
+        CREATE UNIQUE INDEX u2_key ON u2 (id, zone); ALTER TABLE u2 REPLICA IDENTITY USING INDEX u2_key;
+        INSERT INTO u VALUES (1, 1, 1, 0), (11, 1, 1, 0);
+        ALTER PUBLICATION p SET (publish_via_partition_root)""");
+    pair.executeOnTarget(
+        """
+        CREATE TABLE u (id int PRIMARY KEY, region int, zone int, n int);
+        INSERT INTO u VALUES (1, %d, %d, 0), (11, 1, 1, 0)"""
+            .formatted(targetRegion, targetZone));
+    pair.executeOnTarget(
+        "CREATE SUBSCRIPTION s CONNECTION '%s' PUBLICATION p WITH (copy_data = false)"
+            .formatted(postgres.getConnectionString()));
+    return query(pair.target(), "TABLE u ORDER BY id");
   }
 
   /** The stream repeats the root's description before the first change of each partition. */

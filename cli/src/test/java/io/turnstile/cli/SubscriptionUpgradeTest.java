@@ -60,6 +60,7 @@ final class SubscriptionUpgradeTest {
       pair.assertEqualRows("SELECT k, n, md5(v) FROM t");
 
       checkRestartKeepsLocalRow(previousRelease);
+      checkRestartKeepsLocalUpdate();
       finalizeUpgrade();
       pair.executeOnSource("DELETE FROM t WHERE n = 2");
       pair.waitForBarrier();
@@ -189,6 +190,27 @@ final class SubscriptionUpgradeTest {
     pair.executeOnTarget("TRUNCATE u");
     pair.waitUntilReady();
     pair.assertEqualRows("SELECT k, md5(v) FROM u");
+  }
+
+  /** Before {@code finalize}, nothing records a client's write that keeps the row count. */
+  private void checkRestartKeepsLocalUpdate() throws Exception {
+    pair.executeOnBoth("CREATE TABLE w (k int, n int, v text)");
+    pair.executeOnSource(FILL_TABLE.formatted("w", "g"));
+    pair.executeOnTarget("ALTER TABLE w ADD CONSTRAINT e CHECK (n <> 1500)");
+    pair.executeOnTarget("ALTER SUBSCRIPTION s REFRESH PUBLICATION");
+    pair.waitUntil(
+        "the copy has stopped with some rows",
+        () -> {
+          pair.executeOnTarget("ALTER SUBSCRIPTION s ENABLE");
+          pair.waitForError("\"e\"");
+          pair.executeOnTarget("ALTER SUBSCRIPTION s DISABLE");
+          return !query(pair.target(), "UPDATE w SET k = -1 WHERE k = 1 RETURNING k").isEmpty();
+        });
+    pair.executeOnTarget("ALTER TABLE w DROP CONSTRAINT e; ALTER SUBSCRIPTION s ENABLE");
+    pair.waitUntil(
+        "the copy is decided", () -> pair.isReady() || pair.readError().startsWith("55000"));
+    List<String> rows = query(pair.target(), "SELECT k FROM w WHERE k < 0");
+    KnownIssue.expectFailure(() -> assertThat(rows).containsExactly("-1"));
   }
 
   private void passCheck(String name, String nextName) throws Exception {

@@ -90,7 +90,9 @@ final class ChangeApplier {
   private static PreparedChange parseChange(Change change, ReplicaWriter writer) {
     ParsedRow row = writer.parseRow(change.newFields());
     ParsedRow key =
-        change.operation() == Operation.INSERT ? row : writer.parseKey(change.getKeyFields());
+        change.operation() == Operation.INSERT
+            ? row
+            : writer.parseKey(change.getKeyFields(), change.oldFields() != null);
     return new PreparedChange(writer, key, row, List.of());
   }
 

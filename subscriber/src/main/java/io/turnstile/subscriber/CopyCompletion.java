@@ -112,24 +112,35 @@ final class CopyCompletion {
   }
 
   /**
-   * Starts again the copy of a table that has no key to resume with. Before cluster version 2, and
-   * beside another subscription, only the row count shows whether others have written.
+   * Starts again the copy of a table that has no key to resume with. Any row can be another
+   * subscription's, if one has the table. Before cluster version 2, only the row count shows
+   * whether clients have written.
    */
   void restartCopy(ReplicaTransaction replica, SubscribedTable table) {
     CopyTarget target = replica.getCopyTarget(table);
-    boolean isProtected =
-        target.hasOnlySourceRows()
-            || (replica.getTarget(table).replication().isReadOnly() && !target.isShared());
-    long rowCount = isProtected ? 0 : target.countRows(null, Long.MAX_VALUE).count();
-    long copiedRowCount = sumRowCounts(store.listParts(replica.getTransaction(), table));
-    if (rowCount != 0 && rowCount != copiedRowCount) {
-      throw new SqlException(
-              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-              "the copy of table \"%s\" must start again, but the table has rowCount=%d after copiedRowCount=%d"
-                  .formatted(table.source(), rowCount, copiedRowCount))
-          .withHint("Save the rows that were written here, and truncate the table.");
+    if (target.isShared()) {
+      if (target.countRows(null, 1).count() > 0) {
+        throw createRestartError(table, "another subscription may have written its rows");
+      }
+    } else if (!target.hasOnlySourceRows()
+        && !replica.getTarget(table).replication().isReadOnly()) {
+      long rowCount = target.countRows(null, Long.MAX_VALUE).count();
+      long copiedRowCount = sumRowCounts(store.listParts(replica.getTransaction(), table));
+      if (rowCount != 0 && rowCount != copiedRowCount) {
+        throw createRestartError(
+            table,
+            "the table has rowCount=%d after copiedRowCount=%d"
+                .formatted(rowCount, copiedRowCount));
+      }
     }
     discardRows(replica, table);
+  }
+
+  private static SqlException createRestartError(SubscribedTable table, String obstacle) {
+    return new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the copy of table \"%s\" must start again, but %s".formatted(table.source(), obstacle))
+        .withHint("Save the rows that were written here, and truncate the table.");
   }
 
   /** The rows and the progress are removed together. */

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,11 @@ public final class ReplicaWriter implements AutoCloseable {
     /** The stored form, if the fields alone decide it. */
     private final byte @Nullable [] finalValue;
 
-    private ParsedRow(@Nullable Object[] values, byte @Nullable [] finalValue) {
+    /** Whether the source has sent these as old values, and so only those of the row's identity. */
+    private final boolean isOldKey;
+
+    private ParsedRow(@Nullable Object[] values, byte @Nullable [] finalValue, boolean isOldKey) {
+      this.isOldKey = isOldKey;
       this.values = values;
       this.finalValue = finalValue;
     }
@@ -75,6 +80,11 @@ public final class ReplicaWriter implements AutoCloseable {
 
   /** The stored fields of an index identity that {@code keyIndex} does not compare. */
   private final int[] remainingKeyFieldIndexes;
+
+  /**
+   * The stored fields of each of {@link ReplicaIdentity#partitionKeys}, if {@code keyIndex} exists.
+   */
+  private final List<int[]> partitionKeys;
 
   private final int[] defaultedColumnIndexes;
   private final List<Expression> defaults;
@@ -136,7 +146,7 @@ public final class ReplicaWriter implements AutoCloseable {
         keyIndex == null ? List.of() : keyIndex.getDefinition().columnIndexes();
     // A column outside a partition's identity is null in an old key, and can change without one.
     List<String> keyColumnNames =
-        identity.kind() == ReplicaIdentity.Kind.ROOT_INDEX && keyIndex != null
+        !identity.partitionKeys().isEmpty() && keyIndex != null
             ? indexedColumnIndexes.stream().map(i -> table.columns().get(i).name()).toList()
             : identity.columnNames();
     keyFieldIndexes = keyColumnNames.stream().mapToInt(columnNames::indexOf).toArray();
@@ -145,6 +155,16 @@ public final class ReplicaWriter implements AutoCloseable {
             .filter(i -> !hasFullIdentity && keyColumnNames.contains(columnNames.get(i)))
             .filter(i -> !indexedColumnIndexes.contains(columnIndexes[i]))
             .toArray();
+    partitionKeys =
+        keyIndex == null
+            ? List.of()
+            : identity.partitionKeys().stream()
+                .map(
+                    key ->
+                        Arrays.stream(storedFieldIndexes)
+                            .filter(i -> key.contains(columnNames.get(i)))
+                            .toArray())
+                .toList();
     // PostgreSQL omits the generated columns of a key, and a key that only the partitions have.
     keylessSearch =
         new KeylessRowSearch(
@@ -173,11 +193,13 @@ public final class ReplicaWriter implements AutoCloseable {
       parseField(fields, i, values);
     }
     boolean isComplete = !Arrays.asList(values).contains(UNCHANGED);
-    return new ParsedRow(values, isComplete ? writer.encodeFinalValue(values) : null);
+    return new ParsedRow(values, isComplete ? writer.encodeFinalValue(values) : null, false);
   }
 
-  /** Parses only the fields that identify an old row. */
-  public ParsedRow parseKey(@Nullable Object[] fields) {
+  /**
+   * Parses only the fields that identify an old row. Unless {@code isOldKey}, they are a new row's.
+   */
+  public ParsedRow parseKey(@Nullable Object[] fields, boolean isOldKey) {
     @Nullable Object[] values = unchangedRow.clone();
     for (int fieldIndex : keyFieldIndexes) {
       parseField(fields, fieldIndex, values);
@@ -192,7 +214,12 @@ public final class ReplicaWriter implements AutoCloseable {
             .withHint("Give each partition the replica identity of its root, and subscribe again.");
       }
     }
-    return new ParsedRow(values, null);
+    for (int[] partitionKey : partitionKeys) {
+      for (int fieldIndex : partitionKey) {
+        parseField(fields, fieldIndex, values);
+      }
+    }
+    return new ParsedRow(values, null, isOldKey);
   }
 
   /** Reads the keys that {@link #insertRow} checks. */
@@ -305,9 +332,26 @@ public final class ReplicaWriter implements AutoCloseable {
   }
 
   private @Nullable StoredRow findRow(ParsedRow key) {
-    return keyIndex != null && hasValues(key.values, keyIndex.getDefinition())
-        ? lookUpRow(keyIndex, key.values)
-        : keylessSearch.findRow(key.values);
+    if (keyIndex == null || !hasValues(key.values, keyIndex.getDefinition())) {
+      return keylessSearch.findRow(key.values);
+    }
+    StoredRow row = lookUpRow(keyIndex, key.values);
+    return row == null || partitionKeys.isEmpty() || hasPartitionKey(row, key) ? row : null;
+  }
+
+  /** Without an old key, the update has kept the identity of some partition. */
+  private boolean hasPartitionKey(StoredRow row, ParsedRow key) {
+    Predicate<int[]> isEqual =
+        fieldIndexes ->
+            areIdentical(
+                Arrays.stream(fieldIndexes)
+                    .filter(i -> hasValue(key.values, columnIndexes[i]))
+                    .toArray(),
+                row.values(),
+                key.values);
+    return key.isOldKey
+        ? partitionKeys.stream().allMatch(isEqual)
+        : partitionKeys.stream().anyMatch(isEqual);
   }
 
   private @Nullable StoredRow lookUpRow(BoundIndex index, @Nullable Object[] keyRow) {
@@ -326,11 +370,15 @@ public final class ReplicaWriter implements AutoCloseable {
 
   private static boolean hasValues(@Nullable Object[] row, IndexDefinition index) {
     for (int columnIndex : index.columnIndexes()) {
-      if (row[columnIndex] == null || UNCHANGED.equals(row[columnIndex])) {
+      if (!hasValue(row, columnIndex)) {
         return false;
       }
     }
     return true;
+  }
+
+  private static boolean hasValue(@Nullable Object[] row, int columnIndex) {
+    return row[columnIndex] != null && !UNCHANGED.equals(row[columnIndex]);
   }
 
   private boolean areIdentical(

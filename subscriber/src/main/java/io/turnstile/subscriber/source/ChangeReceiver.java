@@ -162,7 +162,7 @@ public final class ChangeReceiver {
     private long batchNanos = statusNanos;
 
     Reader(SourceSlot.Stream stream, SourceCommit lastCommit) {
-      decoder = new PgOutputDecoder(this, stream.widerRootOids());
+      decoder = new PgOutputDecoder(this, stream.partitionKeysByRootOid());
       queuedLsn = stream.start().lsn();
       history = new HistoryCheck(stream.confirmedLsn(), queuedLsn, stream.repeatedCommit());
       this.lastCommit = lastCommit;

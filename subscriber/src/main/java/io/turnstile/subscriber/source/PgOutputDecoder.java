@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes version 1 of {@code pgoutput}, with values as text. Used by one thread. */
@@ -37,13 +36,13 @@ final class PgOutputDecoder {
   private static final int IDENTITY_FLAG = 1;
 
   private final Listener listener;
-  private final Set<Long> widerRootOids;
+  private final Map<Long, List<List<String>>> partitionKeysByRootOid;
   private final Map<Integer, Change.Relation> relationsByOid = new HashMap<>();
   private long commitLsn;
 
-  PgOutputDecoder(Listener listener, Set<Long> widerRootOids) {
+  PgOutputDecoder(Listener listener, Map<Long, List<List<String>>> partitionKeysByRootOid) {
     this.listener = listener;
-    this.widerRootOids = widerRootOids;
+    this.partitionKeysByRootOid = partitionKeysByRootOid;
   }
 
   void decodeMessage(ByteBuffer message) {
@@ -97,20 +96,17 @@ final class PgOutputDecoder {
       }
       skipBytes(message, 2 * Integer.BYTES);
     }
-    ReplicaIdentity.Kind indexKind =
-        widerRootOids.contains(Integer.toUnsignedLong(oid))
-            ? ReplicaIdentity.Kind.ROOT_INDEX
-            : ReplicaIdentity.Kind.INDEX;
+    ReplicaIdentity identity =
+        isFull
+            ? new ReplicaIdentity(identityColumnNames, ReplicaIdentity.Kind.FULL)
+            : new ReplicaIdentity(
+                identityColumnNames,
+                ReplicaIdentity.Kind.INDEX,
+                partitionKeysByRootOid.getOrDefault(Integer.toUnsignedLong(oid), List.of()));
     // Each partition repeats its root's description, and each new instance gets its own writer.
     relationsByOid.merge(
         oid,
-        new Change.Relation(
-            Integer.toUnsignedLong(oid),
-            schemaName,
-            name,
-            columnNames,
-            new ReplicaIdentity(
-                identityColumnNames, isFull ? ReplicaIdentity.Kind.FULL : indexKind)),
+        new Change.Relation(Integer.toUnsignedLong(oid), schemaName, name, columnNames, identity),
         (old, described) -> old.equals(described) ? old : described);
   }
 

@@ -11,9 +11,11 @@ import io.turnstile.sql.subscription.SourcePosition;
 import io.turnstile.sql.type.UnsignedValues;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -36,8 +38,8 @@ public record SourceSlot(Connector connector, String name) {
    * @param confirmedLsn that of the slot
    * @param repeatedCommit the stream's actual start, for a {@link HistoryCheck}
    * @param standby a second connection, if the source is a standby
-   * @param widerRootOids the partitioned tables whose replica identity has a column that a
-   *     partition's lacks
+   * @param partitionKeysByRootOid the partitions' identities, for each table whose replica identity
+   *     has a column that a partition's lacks
    */
   public record Stream(
       SqlConnection connection,
@@ -47,7 +49,7 @@ public record SourceSlot(Connector connector, String name) {
       long confirmedLsn,
       Optional<SourceCommit> repeatedCommit,
       Optional<SqlConnection> standby,
-      Set<Long> widerRootOids)
+      Map<Long, List<List<String>>> partitionKeysByRootOid)
       implements AutoCloseable {
     /**
      * Fails unless all that was received is from the timeline of {@code start}. A stream outlives
@@ -163,7 +165,8 @@ public record SourceSlot(Connector connector, String name) {
         new MarkerCheck(this, repeatedCommit.get().lsn())
             .requireHistory(marker.get(), publicationNames, position.lsn());
       }
-      Set<Long> widerRootOids = isPostgres ? readWiderRootOids(connection) : Set.of();
+      Map<Long, List<List<String>>> partitionKeysByRootOid =
+          isPostgres ? readPartitionKeys(connection) : Map.of();
       PGReplicationStream messages =
           acquireSlot(
               connection,
@@ -191,7 +194,7 @@ public record SourceSlot(Connector connector, String name) {
           isStandby
               ? Optional.of(connector.connectForReplication(QUERY_TIMEOUT))
               : Optional.empty(),
-          widerRootOids);
+          partitionKeysByRootOid);
     } catch (RuntimeException e) {
       connection.close();
       throw e;
@@ -199,23 +202,32 @@ public record SourceSlot(Connector connector, String name) {
   }
 
   /** The stream describes only a root's identity, although it sends the keys of its partitions. */
-  private static Set<Long> readWiderRootOids(SqlConnection connection) {
-    return connection
-        .queryRows(
+  private static Map<Long, List<List<String>>> readPartitionKeys(SqlConnection connection) {
+    List<List<String>> rows =
+        connection.queryRows(
             """
             WITH identities AS NOT MATERIALIZED (
               SELECT c.oid, relkind, relispartition, ARRAY(
                 SELECT attname FROM pg_attribute
                 WHERE attrelid = c.oid AND attnum = ANY (indkey[0:indnkeyatts - 1])) AS names
               FROM pg_class c JOIN pg_index ON indrelid = c.oid
-              WHERE (relreplident = 'd' AND indisprimary) OR (relreplident = 'i' AND indisreplident))
-            SELECT DISTINCT root.oid
-            FROM identities leaf, pg_partition_ancestors(leaf.oid) ancestor, identities root
-            WHERE leaf.relispartition AND leaf.relkind = 'r' AND root.oid = ancestor.relid
-              AND root.relkind = 'p' AND NOT leaf.names @> root.names""")
-        .stream()
-        .map(row -> Long.parseLong(row.getFirst()))
-        .collect(Collectors.toSet());
+              WHERE (relreplident = 'd' AND indisprimary) OR (relreplident = 'i' AND indisreplident)),
+            keys AS (
+              SELECT DISTINCT root.oid, leaf.names, bool_and(leaf.names @> root.names) OVER (PARTITION BY root.oid) AS is_covered
+              FROM identities leaf, pg_partition_ancestors(leaf.oid) ancestor, identities root
+              WHERE leaf.relispartition AND leaf.relkind = 'r' AND root.oid = ancestor.relid AND root.relkind = 'p')
+            SELECT oid, names, unnest(names) FROM keys WHERE NOT is_covered""");
+    Map<Long, List<List<String>>> keysByRootOid = new HashMap<>();
+    rows.stream()
+        .collect(
+            Collectors.groupingBy(
+                row -> row.subList(0, 2), Collectors.mapping(List::getLast, Collectors.toList())))
+        .forEach(
+            (group, columnNames) ->
+                keysByRootOid
+                    .computeIfAbsent(Long.valueOf(group.getFirst()), _ -> new ArrayList<>())
+                    .add(columnNames));
+    return keysByRootOid;
   }
 
   private PGReplicationStream acquireSlot(
