@@ -53,6 +53,31 @@ final class VoterChangeTest {
     assertThat(cluster.waitForLeader().leaderTerm).isEqualTo(term);
   }
 
+  /** No outage of the voter lasts for the timeout, unless it fails to return between them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addsUpAVotersSilenceOverTermsUntilItReturns(boolean doesReturn) {
+    var cluster = new TestCluster(1, 3, Duration.ofSeconds(15), 1L << 30);
+    int spareId = cluster.addNode("a");
+    int silentId = cluster.getFollowerIds().getFirst();
+    int firstTermCount = cluster.getLedTermCount();
+
+    for (int round = 0; round < 4 && !cluster.voterNodeIds.contains(spareId); round++) {
+      cluster.isolate(List.of(silentId));
+      cluster.simulation.runFor(Duration.ofSeconds(8));
+      cluster.requestFilter = (_, _, _) -> true;
+      cluster.simulation.runFor(Duration.ofSeconds(3));
+      cluster.heal();
+      cluster.isolate(doesReturn ? List.of() : List.of(silentId));
+      cluster.commitValue(100);
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+      silentId = doesReturn ? cluster.getFollowerIds().getFirst() : silentId;
+    }
+
+    assertThat(cluster.getLedTermCount()).isGreaterThan(firstTermCount);
+    assertThat(cluster.voterNodeIds.contains(spareId)).isEqualTo(!doesReturn);
+  }
+
   /** An operator who replaces the machines in turn stops the next one at this moment. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -55,10 +55,7 @@ final class KnownAvailabilityIssuesTest {
       paused.getProcess().setPaused(false);
       simulation.runUntil(() -> getTerm() > term || !isVoter(dead), TIMEOUT);
     }
-    boolean isReplaced = !isVoter(dead);
-    KnownIssue.expectFailure(() -> assertThat(isReplaced).isTrue());
-
-    simulation.runUntil(() -> !isVoter(dead), TIMEOUT);
+    assertThat(isVoter(dead)).isFalse();
   }
 
   @Test

@@ -67,6 +67,9 @@ final class FollowerReplicator {
   private long lastProgressTick;
   private long lastNeededTick;
 
+  /** From {@link FollowerSilences}, until the follower's first progress in this term. */
+  private long earlierSilenceTicks;
+
   /** When the first request since the follower's last answer was sent. */
   private long unansweredSinceTick = Long.MAX_VALUE;
 
@@ -82,6 +85,7 @@ final class FollowerReplicator {
     lastResponseTick = node.getTick();
     lastProgressTick = node.getTick();
     lastNeededTick = node.getTick();
+    earlierSilenceTicks = node.getFollowerSilences().takeSilenceTicks(peer.nodeId());
   }
 
   Voter getPeer() {
@@ -123,6 +127,11 @@ final class FollowerReplicator {
 
   boolean hasProgressedWithin(Duration duration) {
     return !node.hasElapsed(lastProgressTick, duration);
+  }
+
+  /** Returns the ticks of this node's leadership, in any term, since the follower's progress. */
+  long getSilenceTicks() {
+    return earlierSilenceTicks + node.getTick() - lastProgressTick;
   }
 
   void recordNeeded() {
@@ -314,6 +323,7 @@ final class FollowerReplicator {
             || position.value() > matchPosition
             || !position.isBefore(leader.getSendLimit(getNodeId()))) {
           lastProgressTick = node.getTick();
+          earlierSilenceTicks = 0;
         }
         matchPosition = Math.max(matchPosition, position.value());
         isCaughtUp |= matchPosition >= commitPosition.value();

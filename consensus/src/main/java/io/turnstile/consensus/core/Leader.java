@@ -154,6 +154,12 @@ public final class Leader {
     return replicators.isLeaderOrMatches(nodeId, other -> other.hasProgressedWithin(duration));
   }
 
+  /** Negates {@link #hasProgressedWithin}, but also counts this node's recent earlier terms. */
+  public boolean hasBeenSilentFor(int nodeId, Duration duration) {
+    return !replicators.isLeaderOrMatches(
+        nodeId, other -> other.getSilenceTicks() < ConsensusTuning.toTicks(duration));
+  }
+
   /** Returns whether the node is this one, or has acknowledged an entry of this term. */
   public boolean hasAcknowledged(int nodeId) {
     long firstPosition = firstBatch.getEndCursor().position().value();
@@ -440,6 +446,7 @@ public final class Leader {
   /** Ends the term, after the node has left it. */
   void close() {
     transfer = null;
+    node.getFollowerSilences().recordTermEnd(replicators.getSilenceTicksByNodeId());
     transitionTo(State.CLOSED);
     closed.complete(null);
   }

@@ -41,6 +41,7 @@ public final class RaftNode {
   private final Follower follower = new Follower(this);
   private final Election election = new Election(this);
   private final DiskMonitor diskMonitor = new DiskMonitor(this);
+  private final FollowerSilences followerSilences = new FollowerSilences(this);
   private final LeaderMonitor leaderMonitor;
   private final MarkRecorder markRecorder;
   private final Optional<VoterMark> markAtStart;
@@ -406,6 +407,10 @@ public final class RaftNode {
       }
     }
     return previous;
+  }
+
+  FollowerSilences getFollowerSilences() {
+    return followerSilences;
   }
 
   Consensus.Listener getListener() {

@@ -70,6 +70,13 @@ final class ReplicatorSet {
             });
   }
 
+  Map<Integer, Long> getSilenceTicksByNodeId() {
+    Map<Integer, Long> silenceTicks = new TreeMap<>();
+    replicatorsByNodeId.forEach(
+        (nodeId, other) -> silenceTicks.put(nodeId, other.getSilenceTicks()));
+    return silenceTicks;
+  }
+
   void sendRequests(boolean isCommitUpdateDue) {
     for (FollowerReplicator replicator : replicatorsByNodeId.values()) {
       replicator.sendRequests(isCommitUpdateDue);

@@ -316,13 +316,19 @@ public final class VoterManager {
     } else if (pendingDemotions.containsKey(nodeId)) {
       condition = Condition.DEMOTED;
     } else if ((member.filter(Member::isDisplaced).isPresent() && !isResponding)
-        || !leader.hasProgressedWithin(nodeId, node.getTuning().voterReplacement())) {
+        || hasExceededReplacementTimeout(nodeId)) {
       condition = Condition.FAILED;
     } else {
       condition = isResponding ? Condition.HEALTHY : Condition.SILENT;
     }
     return new Node(
         nodeId, member.map(found -> found.descriptor().zone()).orElse(""), condition, isResponding);
+  }
+
+  /** A voter that has returned between two terms first gets {@link #MAX_SILENCE} to answer. */
+  private boolean hasExceededReplacementTimeout(int nodeId) {
+    return leader.hasBeenSilentFor(nodeId, node.getTuning().voterReplacement())
+        && !leader.hasProgressedWithin(nodeId, MAX_SILENCE);
   }
 
   private void continuePromotion(Voter candidate) {
