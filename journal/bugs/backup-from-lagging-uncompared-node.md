@@ -13,7 +13,6 @@ it has stopped serving. That also applies to the copy of a single shard. A stric
 
 **Cost.** The answer waits until the source's other shards have applied the checkpoint's position.
 
-**Not covered**, by reading. A checkpoint that precedes the mark. The copy of a single shard from a node that does not serve uses the last flag,
-which a restart clears, because that node can lack the shard with the disputes.
+**Not covered**, by reading. A checkpoint that precedes the mark. A node that does not serve has [its own fix](starting-uncompared-node-offers-shard.md).
 
 **Test.** `VerifySimulationTest.sourceRefusesACheckpointAfterAMarkThatItHasNotPolled`.

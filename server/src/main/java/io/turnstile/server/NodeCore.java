@@ -42,11 +42,13 @@ import io.turnstile.storage.ShardedStore;
 import io.turnstile.storage.StoreTuning;
 import io.turnstile.transaction.Origin;
 import io.turnstile.transaction.TransactionLimits;
+import io.turnstile.transaction.dispute.Disputes;
 import io.turnstile.transaction.readindex.ReadIndexRouting;
 import io.turnstile.transport.Address;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.TrafficClass;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -176,6 +178,7 @@ public final class NodeCore {
             new LifecycleListener());
     tail.enableDamageDiscard(new NodeShardCopies());
     lifecycle.setUnarchivedLogCheck(retention::checkUnarchivedLog);
+    lifecycle.getRowDoubt().setReader(this::readIsUncompared);
     origin.setFragmentCounter(tail::getFragmentCount);
     origin.setReadIndexRouting(
         new ReadIndexRouting(
@@ -280,6 +283,19 @@ public final class NodeCore {
     origin.setFormerNodeIds(Set.of());
   }
 
+  /** Returns whether {@code disputes} list this node's ID, or a former ID of its directory. */
+  public boolean isUncompared(Disputes disputes) {
+    return disputes.uncomparedNodeIds().contains(lifecycle.getStatus().nodeId())
+        || !Collections.disjoint(disputes.uncomparedNodeIds(), origin.getFormerNodeIds());
+  }
+
+  /** Needs only one shard, so it also works while the node does not serve. */
+  private CompletableFuture<Boolean> readIsUncompared(LogPosition minimumPosition) {
+    return store
+        .readValue(Disputes.KEY, minimumPosition)
+        .thenApply(value -> isUncompared(Disputes.decode(value.orElse(null))));
+  }
+
   public Origin getOrigin() {
     return origin;
   }
@@ -375,6 +391,7 @@ public final class NodeCore {
 
     @Override
     public void onIdentityKnown(int nodeId) {
+      origin.setFormerNodeIds(formerNodeIds.readIds());
       sequencer.start(nodeId);
       consensus.start(nodeId, sequencer);
       liveness.start(nodeId);
@@ -383,7 +400,6 @@ public final class NodeCore {
 
     @Override
     public void onStarted(NodeStart start) {
-      origin.setFormerNodeIds(formerNodeIds.readIds());
       origin.start(start);
     }
 

@@ -9,15 +9,17 @@ import io.turnstile.runtime.MemoryBudget;
 import io.turnstile.sequencer.SequencerConfiguration;
 import io.turnstile.server.verify.VerifyService;
 import io.turnstile.sql.SqlEngine;
-import io.turnstile.testing.KnownIssue;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionLimits;
 import io.turnstile.transaction.dispute.Disputes;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The last node with data is uncompared, and an empty node replaces its lost replica. */
+/** An uncompared node has the last copy of a shard that other members need. */
 final class UncomparedSourceTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -35,17 +37,52 @@ final class UncomparedSourceTest {
               new SequencerConfiguration(1024),
               TransactionLimits.DEFAULT));
 
+  private final SimulatedNode voter = startVoter();
+  private final VerifyService service = startService(voter);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void joinersCopyAnUncomparedNodeOnceItHasTheLastCopy(int joinerCount) {
+    int lostNodeId = stopReplicaAndMarkVoter().getLastNodeId();
+    List<SimulatedNode> joiners = Stream.generate(this::startReplica).limit(joinerCount).toList();
+    assertThat(
+            simulation.pollUntil(
+                () -> joiners.stream().anyMatch(SimulatedNode::isServing), TIMEOUT))
+        .as("a joiner serves while a member with other rows can return")
+        .isFalse();
+    joiners.forEach(UncomparedSourceTest::startService);
+
+    removeNode(voter, lostNodeId);
+
+    simulation.runUntil(() -> joiners.stream().allMatch(SimulatedNode::isServing), TIMEOUT);
+    simulation.runUntil(() -> service.findRefusalReason().isEmpty(), TIMEOUT);
+  }
+
   @Test
-  void joinerOfAnUncomparedNodeServes() {
+  void replicaCopiesItsAbsentShardFromAnUncomparedNode() {
+    SimulatedNode replica = stopReplicaAndMarkVoter();
+    replica.getDisk().deleteRecursively(SimulatedNode.DATA_DIRECTORY.resolve("shards/shard-1"));
+
+    replica.startProcess();
+
+    simulation.runUntil(replica::isServing, TIMEOUT);
+    var _ = startService(replica);
+    simulation.runUntil(() -> service.findRefusalReason().isEmpty(), TIMEOUT);
+  }
+
+  private SimulatedNode startVoter() {
     cluster.markEstablishedNodeFaulted();
     cluster.addNodes(1, 0);
-    SimulatedNode voter = cluster.getNodes().getFirst();
-    simulation.runUntil(voter::isServing, TIMEOUT);
-    SimulatedNode lost = startReplica();
-    simulation.runUntil(lost::isServing, TIMEOUT);
-    int lostNodeId = lost.getHeldNodeId();
-    lost.killProcess();
-    VerifyService service = startService(voter);
+    SimulatedNode node = cluster.getNodes().getFirst();
+    simulation.runUntil(node::isServing, TIMEOUT);
+    return node;
+  }
+
+  /** Returns the replica, which has all shards and is still a member. */
+  private SimulatedNode stopReplicaAndMarkVoter() {
+    SimulatedNode replica = startReplica();
+    simulation.runUntil(replica::isServing, TIMEOUT);
+    replica.killProcess();
     Mutation mark =
         Disputes.NONE.withUncomparedNodeIds(List.of(voter.getHeldNodeId())).toMutation();
     simulation.await(
@@ -53,19 +90,7 @@ final class UncomparedSourceTest {
             core ->
                 core.getOrigin().getSystemCommits().commit(0, plan -> plan.addStoredWrite(mark))));
     simulation.runUntil(() -> service.findRefusalReason().isPresent(), TIMEOUT);
-
-    SimulatedNode joiner = startReplica();
-    simulation.runUntil(() -> joiner.getHeldNodeId() != 0, TIMEOUT);
-    removeNode(voter, lostNodeId);
-    boolean isServing = simulation.pollUntil(joiner::isServing, TIMEOUT);
-    KnownIssue.expectFailure(() -> assertThat(isServing).isTrue());
-
-    // Without the joiner the voter compares itself, and then it is a source again.
-    int joinerNodeId = joiner.getHeldNodeId();
-    joiner.killProcess();
-    removeNode(voter, joinerNodeId);
-    simulation.runUntil(() -> service.findRefusalReason().isEmpty(), TIMEOUT);
-    simulation.runUntil(startReplica()::isServing, TIMEOUT);
+    return replica;
   }
 
   private SimulatedNode startReplica() {

@@ -45,6 +45,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -84,6 +85,7 @@ final class VerifySimulationTest {
     waitUntilAllServe();
     cluster.addNodes(2, 1);
     waitUntilAllServe();
+    waitUntil(() -> cluster.getRaftChecker().getCommittedVoterNodeIds().size() == 3);
     nodes = List.copyOf(cluster.getNodes());
     nodes.forEach(SimulatedNode::markFaulted);
     nodes.forEach(this::startService);
@@ -299,6 +301,34 @@ final class VerifySimulationTest {
     assertThat(services.get(source).findRefusalReason()).isEmpty();
     assertThat(canOpenSnapshot(source, method, cluster.getModel().getCommittedPosition()))
         .isFalse();
+  }
+
+  /** Two restarted voters cannot commit without the third, so neither serves. */
+  @ParameterizedTest
+  @CsvSource({"false, false, true", "true, false, false", "true, true, false"})
+  void startingNodeOffersAShardOnlyIfItReadsThatItIsNotUncompared(
+      boolean isUncompared, boolean lacksDisputesShard, boolean isOfferExpected) {
+    SimulatedNode source = nodes.getLast();
+    source.getProcess().setTaskDelay("verify", TIMEOUT);
+    commitUncomparedMark(isUncompared ? source.getHeldNodeId() : 99);
+    flushShards(source);
+    nodes.forEach(SimulatedNode::killProcess);
+    int disputesShardIndex = KeyLayout.getShardIndex(Disputes.KEY, SHARD_COUNT);
+    if (lacksDisputesShard) {
+      source
+          .getDisk()
+          .deleteRecursively(
+              SimulatedNode.DATA_DIRECTORY.resolve("shards/shard-" + disputesShardIndex));
+    }
+
+    List.of(nodes.getFirst(), source).forEach(SimulatedNode::startProcess);
+    simulation.runFor(Duration.ofSeconds(10));
+    startService(source);
+
+    assertThat(source.isServing()).isFalse();
+    assertThat(disputesShardIndex).isNotZero();
+    assertThat(canOpenSnapshot(source, SnapshotProtocol.OPEN_REPAIR_SNAPSHOT, LogPosition.ZERO))
+        .isEqualTo(isOfferExpected);
   }
 
   @Test

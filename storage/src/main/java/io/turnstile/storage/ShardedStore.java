@@ -2,6 +2,7 @@ package io.turnstile.storage;
 
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.Cursor;
+import io.turnstile.log.KeyLayout;
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogPosition;
 import io.turnstile.runtime.Environment;
@@ -477,6 +478,22 @@ public final class ShardedStore implements Store, AutoCloseable {
         .callOnEventLoop(() -> applier.waitForShard(shardIndex, cursor.position()))
         .thenRunAsync(() -> checkLogContains(cursor), workers)
         .thenApplyAsync(_ -> applier.findShardDigest(shardIndex, cursor), eventLoop);
+  }
+
+  @Override
+  public CompletableFuture<Optional<byte[]>> readValue(byte[] key, LogPosition minimumPosition) {
+    return operations
+        .callOnEventLoop(
+            () ->
+                applier.waitForShard(
+                    KeyLayout.getShardIndex(key, lifecycle.getShardCount()), minimumPosition))
+        .thenApplyAsync(
+            shard -> {
+              try (ShardEngine.Snapshot snapshot = shard.createSnapshot()) {
+                return Optional.ofNullable(snapshot.get(key));
+              }
+            },
+            workers);
   }
 
   @Override

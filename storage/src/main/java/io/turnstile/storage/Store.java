@@ -202,6 +202,12 @@ public interface Store {
    */
   CompletableFuture<Optional<Long>> getShardDigest(int shardIndex, Cursor cursor);
 
+  /**
+   * Reads {@code key} once its shard has applied {@code minimumPosition}, also while other shards
+   * are absent. Fails if that shard is not open.
+   */
+  CompletableFuture<Optional<byte[]>> readValue(byte[] key, LogPosition minimumPosition);
+
   /** Like {@link #discardShard}, but deletes the files, for a shard whose contents are wrong. */
   CompletableFuture<Void> deleteShard(int shardIndex);
 

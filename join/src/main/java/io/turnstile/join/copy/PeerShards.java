@@ -4,6 +4,7 @@ import io.turnstile.join.copy.ShardVerification.Status;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
+import io.turnstile.log.Membership;
 import io.turnstile.membership.JoinDependencies;
 import io.turnstile.runtime.EventLoop;
 import io.turnstile.runtime.Futures;
@@ -14,9 +15,9 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -67,9 +68,7 @@ public final class PeerShards {
   private final EventLoop loop;
   private final LocalShards localShards;
   private final ShardVerification verification;
-  private volatile boolean areRowsInDoubt;
-  private volatile Function<LogPosition, CompletableFuture<Boolean>> doubtReader =
-      _ -> CompletableFuture.completedFuture(false);
+  private final RowDoubt rowDoubt;
 
   public PeerShards(
       JoinDependencies node,
@@ -80,31 +79,12 @@ public final class PeerShards {
     this.loop = loop;
     this.localShards = localShards;
     this.verification = verification;
+    rowDoubt = new RowDoubt(loop, this::findLastCopies);
     node.network().register(DESCRIBE_SHARDS, loop, this::describeShards);
   }
 
-  /**
-   * Offers no shard while {@code verify} doubts this node's rows, which the digests do not cover. A
-   * copy would not inherit the doubt. Callable on any thread.
-   */
-  public void setRowsInDoubt(boolean areInDoubt) {
-    areRowsInDoubt = areInDoubt;
-  }
-
-  boolean areRowsInDoubt() {
-    return areRowsInDoubt;
-  }
-
-  /**
-   * Sets what reads whether the rows are in doubt at or after a position, because {@link
-   * #setRowsInDoubt} lags behind the log. Callable on any thread.
-   */
-  public void setDoubtReader(Function<LogPosition, CompletableFuture<Boolean>> reader) {
-    doubtReader = reader;
-  }
-
-  CompletableFuture<Boolean> readDoubt(LogPosition minimumPosition) {
-    return doubtReader.apply(minimumPosition);
+  public RowDoubt getRowDoubt() {
+    return rowDoubt;
   }
 
   public ShardVerification getVerification() {
@@ -204,6 +184,31 @@ public final class PeerShards {
             loop);
   }
 
+  /**
+   * Returns the indexes of the shards that every other member reports as absent or unverified. A
+   * damaged or outdated shard counts as a copy, because it can have the only right rows.
+   */
+  private CompletableFuture<Set<Integer>> findLastCopies() {
+    Membership view = node.membershipView().getMembership().orElseThrow();
+    List<Integer> shardIndexes = IntStream.range(0, view.shardCount()).boxed().toList();
+    Cursor cursor = node.changeLog().getLastBounds().end();
+    return Futures.collectAll(
+            view.members().stream()
+                .filter(peer -> peer.nodeId() != localShards.getNodeId() && !peer.isDisplaced())
+                .map(peer -> queryPeer(peer, new Query(peer.nodeId(), cursor, shardIndexes)))
+                .toList())
+        .thenApply(
+            answers ->
+                shardIndexes.stream()
+                    .filter(index -> answers.stream().allMatch(answer -> lacksShard(answer, index)))
+                    .collect(Collectors.toUnmodifiableSet()));
+  }
+
+  private static boolean lacksShard(Optional<Answer> answer, int shardIndex) {
+    return answer.isPresent()
+        && answer.get().reports().get(shardIndex).status() == Status.UNVERIFIED;
+  }
+
   /** See {@link LocalShards#isMissing}. */
   boolean isShardMissing(int shardIndex) {
     return localShards.isMissing(shardIndex);
@@ -212,7 +217,7 @@ public final class PeerShards {
   /** Returns whether another node may copy the shard from this one. */
   boolean canOfferShard(int shardIndex) {
     return localShards.isFollowingLog()
-        && !areRowsInDoubt
+        && !rowDoubt.withholdsShard(shardIndex)
         && !localShards.isMissing(shardIndex)
         && verification.getStatus(shardIndex) != Status.UNVERIFIED;
   }

@@ -72,8 +72,7 @@ public final class ShardTransfers {
         new SnapshotSource(
             context,
             isReady,
-            peerShards::areRowsInDoubt,
-            peerShards::readDoubt,
+            peerShards.getRowDoubt(),
             peerShards::canOfferShard,
             this::reportDamage);
     source.start();

@@ -6,6 +6,7 @@ import io.turnstile.join.JoinStatus.Phase;
 import io.turnstile.join.StepRunner;
 import io.turnstile.join.StepRunner.Step;
 import io.turnstile.join.copy.PeerShards;
+import io.turnstile.join.copy.RowDoubt;
 import io.turnstile.join.copy.ShardTransfers;
 import io.turnstile.join.copy.ShardVerification;
 import io.turnstile.join.copy.ShardVerification.Status;
@@ -211,14 +212,8 @@ public final class NodeLifecycle {
     transfers.setMaxBytesPerSecond(bytesPerSecond);
   }
 
-  /** See {@link PeerShards#setRowsInDoubt}. */
-  public void setRowsInDoubt(boolean areInDoubt) {
-    peerShards.setRowsInDoubt(areInDoubt);
-  }
-
-  /** See {@link PeerShards#setDoubtReader}. */
-  public void setDoubtReader(Function<LogPosition, CompletableFuture<Boolean>> reader) {
-    peerShards.setDoubtReader(reader);
+  public RowDoubt getRowDoubt() {
+    return peerShards.getRowDoubt();
   }
 
   /** Leaves the node's link to its commits for a few seconds. Callable on any thread. */

@@ -11,7 +11,6 @@ import io.turnstile.transaction.dispute.Disputes;
 import io.turnstile.transport.Network;
 import io.turnstile.transport.RpcMethod;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +40,9 @@ final class DisputeMonitor {
   /** Whether a verification runs, or has ended within the last interval. Owned by the loop. */
   private boolean isVerifying;
 
+  /** The last result of {@link #listAwaitedNodeIds}. Owned by the loop. */
+  private List<Integer> awaitedNodeIds = List.of();
+
   DisputeMonitor(
       Environment environment,
       NodeCore core,
@@ -58,7 +60,6 @@ final class DisputeMonitor {
         loop,
         request ->
             loadDisputes(request.minimumPosition().value()).thenApply(_ -> new RpcMethod.Empty()));
-    core.getLifecycle().setDoubtReader(position -> loadDisputes(position.value()));
     loop.execute(this::pollDisputes);
   }
 
@@ -68,9 +69,7 @@ final class DisputeMonitor {
   }
 
   Optional<String> findRefusalReason() {
-    return disputes.uncomparedNodeIds().contains(getNodeId())
-            || !Collections.disjoint(
-                disputes.uncomparedNodeIds(), core.getOrigin().getFormerNodeIds())
+    return core.isUncompared(disputes)
         ? Optional.of(DisputeTracker.UNCOMPARED_REASON)
         : Optional.empty();
   }
@@ -87,10 +86,10 @@ final class DisputeMonitor {
   }
 
   /**
-   * Returns whether this node is uncompared at or after {@code minimumPosition}. A node that does
-   * not serve fails, and keeps the last disputes that it has read.
+   * Reads the disputes at or after {@code minimumPosition}. A node that does not serve fails, and
+   * keeps the last disputes that it has read.
    */
-  private CompletableFuture<Boolean> loadDisputes(long minimumPosition) {
+  private CompletableFuture<Void> loadDisputes(long minimumPosition) {
     Optional<String> reason = core.getOrigin().getNotServingReason();
     if (reason.isPresent()) {
       return CompletableFuture.failedFuture(new IllegalStateException(reason.get()));
@@ -98,20 +97,28 @@ final class DisputeMonitor {
     return core.getOrigin()
         .getSystemCommits()
         .acquireSnapshot(minimumPosition)
-        .thenApplyAsync(
+        .thenAcceptAsync(
             snapshot -> {
               try (snapshot) {
                 disputes = snapshot.getStoredView().readDisputes();
               }
-              boolean isUncompared = findRefusalReason().isPresent();
-              core.getLifecycle().setRowsInDoubt(isUncompared);
-              return isUncompared;
+              core.getLifecycle().getRowDoubt().setInDoubt(findRefusalReason().isPresent());
             },
             reader);
   }
 
   private void verifyIfUncompared() {
-    if (isVerifying || findRefusalReason().isEmpty() || !canBeCompared()) {
+    if (isVerifying || findRefusalReason().isEmpty()) {
+      return;
+    }
+    List<Integer> previousNodeIds = awaitedNodeIds;
+    awaitedNodeIds = listAwaitedNodeIds();
+    if (!awaitedNodeIds.isEmpty()) {
+      if (!awaitedNodeIds.equals(previousNodeIds)) {
+        logger.warn(
+            "This node refuses reads until one of nodeIds={} serves and a verify has compared the two; start them, or remove those whose data is lost",
+            awaitedNodeIds);
+      }
       return;
     }
     isVerifying = true;
@@ -129,12 +136,15 @@ final class DisputeMonitor {
                 });
   }
 
-  private boolean canBeCompared() {
+  /** Returns the other members, or none if one of them serves. */
+  private List<Integer> listAwaitedNodeIds() {
     List<Member> others =
         listMembers().stream()
             .filter(member -> member.nodeId() != getNodeId() && !member.isDisplaced())
             .toList();
-    return others.isEmpty() || others.stream().anyMatch(Member::isServing);
+    return others.stream().anyMatch(Member::isServing)
+        ? List.of()
+        : others.stream().map(Member::nodeId).toList();
   }
 
   private List<Member> listMembers() {

@@ -1,7 +1,6 @@
 package io.turnstile.snapshot.source;
 
 import io.turnstile.log.Cursor;
-import io.turnstile.log.LogPosition;
 import io.turnstile.log.VoterEligibility;
 import io.turnstile.runtime.Disk;
 import io.turnstile.runtime.EventLoop;
@@ -49,8 +48,7 @@ public final class SnapshotSource {
   private final EventLoop loop;
   private final BooleanSupplier isReady;
   private final IntPredicate canOfferShard;
-  private final BooleanSupplier areRowsInDoubt;
-  private final Function<LogPosition, CompletableFuture<Boolean>> doubtReader;
+  private final SourceDoubt doubt;
   private final Store.Listener damageListener;
   private final Path snapshotsDirectory;
 
@@ -62,9 +60,6 @@ public final class SnapshotSource {
   /**
    * Creates a source that has not started.
    *
-   * @param areRowsInDoubt can lag behind the applied log
-   * @param doubtReader tells whether the rows are in doubt at or after a position. It can fail if
-   *     the node does not serve.
    * @param canOfferShard tells, on the event loop, whether a shard may be copied even if the node
    *     does not serve
    * @param damageListener learns, on the event loop, of a shard that must be copied again
@@ -72,14 +67,12 @@ public final class SnapshotSource {
   public SnapshotSource(
       CopyContext context,
       BooleanSupplier isReady,
-      BooleanSupplier areRowsInDoubt,
-      Function<LogPosition, CompletableFuture<Boolean>> doubtReader,
+      SourceDoubt doubt,
       IntPredicate canOfferShard,
       Store.Listener damageListener) {
     this.canOfferShard = canOfferShard;
     this.isReady = isReady;
-    this.areRowsInDoubt = areRowsInDoubt;
-    this.doubtReader = doubtReader;
+    this.doubt = doubt;
     this.context = context;
     this.damageListener = damageListener;
     loop = context.getLoop();
@@ -157,7 +150,7 @@ public final class SnapshotSource {
     if (!context.localNode().isServing()) {
       throw new IllegalStateException("the node is not serving");
     }
-    if (areRowsInDoubt.getAsBoolean()) {
+    if (doubt.withholdsAllShards()) {
       throw new IllegalStateException(UNCOMPARED_MESSAGE);
     }
     if (context.isDiskSpaceLow()) {
@@ -196,22 +189,19 @@ public final class SnapshotSource {
                         + ", or is low on disk space"));
   }
 
-  /** A node that does not serve can lack the shard that lists the uncompared nodes. */
   private CompletableFuture<OpenResponse> openRepairSnapshot(OpenRequest request) {
-    CompletableFuture<OpenResponse> response =
-        openSnapshot(request, getOfferedCursor(request.shardIndex()));
-    return context.localNode().isServing()
-        ? response.thenCompose(this::checkRowsAtCheckpoint)
-        : response;
+    return openSnapshot(request, getOfferedCursor(request.shardIndex()))
+        .thenCompose(this::checkRowsAtCheckpoint);
   }
 
   /** The checkpoint can be far ahead of what a lagging node had applied at the request. */
   private CompletableFuture<OpenResponse> checkRowsAtCheckpoint(OpenResponse response) {
-    return doubtReader
-        .apply(response.manifest().cursor().position())
+    return doubt
+        .withholdsCheckpoint(
+            response.manifest().shardIndex(), response.manifest().cursor().position())
         .thenApply(
-            areInDoubt -> {
-              if (areInDoubt) {
+            isWithheld -> {
+              if (isWithheld) {
                 throw new IllegalStateException(UNCOMPARED_MESSAGE);
               }
               return response;
