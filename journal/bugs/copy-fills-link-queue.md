@@ -12,5 +12,5 @@
 ([copy-rate-control.md](../copy-rate-control.md#pacing-by-queueing-delay)). With that uplink, a copy of 324 s got 95% of the spare rate, the median
 queue was 6 ms, the longest backlog 0.3 s, and no write failed.
 
-**Tests.** `UploadPacingTest` sends real slices and probes through one queue, and fails without the pacer. `UploadRateControllerTest` runs the
-controller against 36 modelled links with changing loads.
+**Tests.** `UploadPacingTest` runs the pacer and its probes through one queue in simulated time, and checks that real connections obey it.
+`UploadRateControllerTest` runs the controller against 36 modelled links with changing loads.

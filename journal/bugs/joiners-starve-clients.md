@@ -11,5 +11,5 @@ compaction and apply as well as the copy. Nice values only change each thread's 
 first joins are admitted a few at a time ([processor-sharing.md](../processor-sharing.md)). In the same set-up no write timed out, and the
 p99 was under 0.4 s with and without the privilege.
 
-**Tests.** `SharedMachineTest` with real processes, and `ProcessorSharingTest` with a modelled machine. Both fail if reservations are ignored.
+**Tests.** `SharedMachineTest` with real processes beside a stub's reservation, and `ProcessorSharingTest` with a modelled machine. Both fail if reservations are ignored.
 `RequestMeterTest` covers the signal.

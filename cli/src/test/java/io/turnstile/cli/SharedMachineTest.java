@@ -5,19 +5,24 @@ import static io.turnstile.cli.TestCluster.requireProgram;
 import static io.turnstile.cli.TestCluster.runSuccessfully;
 import static io.turnstile.cli.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.turnstile.cli.LocalCluster.NodeOptions;
 import io.turnstile.workload.Queries;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,12 +33,48 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * Clients in a closed loop saturate the two processors of one node. It reserves one of them, and
- * admits one joiner at a time.
+ * Checks that a real node reserves a processor under load, and that real joiners obey a
+ * reservation. A stub holds the latter, because no load keeps a node overloaded at every sample.
  */
 @EnabledOnOs(OS.LINUX)
 final class SharedMachineTest {
   private static final int CLIENT_COUNT = 8;
+
+  /**
+   * A node that reserves one of two processors, and whose one admitted join is running. Each stub's
+   * clock is 5 s ahead of the previous one's, so that some entry is valid also after this process
+   * has stalled.
+   */
+  private static final class Reservation implements AutoCloseable {
+    private final List<SharingStub> stubs;
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    private boolean isJoining = true;
+
+    Reservation(LocalNode seed, List<Integer> processorIndexes) {
+      stubs =
+          IntStream.range(0, 11)
+              .mapToObj(
+                  index -> new SharingStub(seed, processorIndexes, Duration.ofSeconds(5L * index)))
+              .toList();
+      renewEntries();
+      var _ = timer.scheduleWithFixedDelay(this::renewEntries, 1, 1, TimeUnit.SECONDS);
+    }
+
+    synchronized void finishJoin() {
+      isJoining = false;
+      renewEntries();
+    }
+
+    private synchronized void renewEntries() {
+      stubs.forEach(stub -> stub.publishState(/* isOverloaded= */ true, isJoining));
+    }
+
+    @Override
+    public void close() {
+      timer.close();
+      stubs.forEach(stub -> stub.publishState(/* isOverloaded= */ false, /* isJoining= */ false));
+    }
+  }
 
   @RegisterExtension final TestCluster testCluster = new TestCluster();
 
@@ -41,57 +82,80 @@ final class SharedMachineTest {
   void joinersYieldToClientsAndStillFinish() throws Exception {
     var _ = requireProgram("taskset --version");
     List<Integer> allowedIndexes = readProcessorIndexes(Path.of("/proc/self"));
-    assumeTrue(allowedIndexes.size() >= 2, "needs two processors");
-    LocalCluster cluster = testCluster.create(2, 5);
+    int processorCount = allowedIndexes.size();
+    assumeTrue(processorCount >= 2, "needs two processors");
+    List<Integer> sellerIndexes = allowedIndexes.subList(0, 2);
+    LocalCluster cluster = testCluster.create(2, 3);
     cluster.waitUntilServing(cluster.addNodes(1, NodeOptions.NONE), TIMEOUT);
     LocalNode seller = cluster.getNode(0);
     // It fails for a thread that exits meanwhile.
     String command =
         "taskset -a -p -c %d,%d %d"
-            .formatted(allowedIndexes.get(0), allowedIndexes.get(1), getProcessId(seller));
+            .formatted(sellerIndexes.get(0), sellerIndexes.get(1), getProcessId(seller));
     var _ = runSuccessfully("sh", "-c", "until " + command + "; do :; done");
+
+    assertThat(
+            runClientsUntilReservation(
+                seller, new SharingStub(seller, allowedIndexes, Duration.ZERO)))
+        .hasSize(1)
+        .isSubsetOf(sellerIndexes);
+
+    List<LocalNode> joiners;
+    try (var reservation = new Reservation(seller, sellerIndexes)) {
+      joiners = cluster.addNodes(2, new NodeOptions(List.of("--never-vote"), List.of()));
+      for (LocalNode joiner : joiners) {
+        waitUntil("the joiner waits", () -> readLog(joiner).contains("waits behind"));
+        waitUntilAllThreadsHave(joiner, processorCount - 1);
+      }
+      assertThat(joiners).noneMatch(joiner -> readLog(joiner).contains("phase=COPYING"));
+
+      reservation.finishJoin();
+      cluster.waitUntilServing(joiners, TIMEOUT);
+      assertThat(joiners).allMatch(joiner -> readLog(joiner).contains("phase=COPYING"));
+      waitUntilAllThreadsHave(joiners.getFirst(), processorCount - 1);
+
+      try (Connection connection = testCluster.connect(joiners.getFirst())) {
+        Queries.execute(connection, "CREATE TABLE seat (id int PRIMARY KEY)");
+        waitUntil(
+            "a replica with a client has all processors",
+            () -> {
+              Queries.execute(connection, "SELECT count(*) FROM seat");
+              return listProcessorCounts(joiners.getFirst()).equals(Set.of(processorCount));
+            });
+      }
+      waitUntilAllThreadsHave(joiners.getLast(), processorCount - 1);
+      assertThat(listProcessorCounts(seller)).containsExactly(2);
+    }
+
+    waitUntilAllThreadsHave(joiners.getLast(), processorCount);
+  }
+
+  /** Runs clients in a closed loop, and returns the first processors that {@code node} reserves. */
+  private List<Integer> runClientsUntilReservation(LocalNode node, SharingStub observer)
+      throws Exception {
     var isStopped = new AtomicBoolean();
     List<Future<?>> clients = new ArrayList<>();
-    List<LocalNode> joiners;
-
+    List<Integer> reservedIndexes = new ArrayList<>();
     try (var threads = Executors.newCachedThreadPool()) {
       try {
         for (int index = 0; index < CLIENT_COUNT; index++) {
-          clients.add(threads.submit(() -> runQueries(seller, isStopped)));
+          clients.add(threads.submit(() -> runQueries(node, isStopped)));
         }
-        LocalNode first = addJoiners(cluster, 1).getFirst();
-        cluster.waitUntilServing(List.of(first), TIMEOUT);
-        waitUntilAllThreadsHave(first, allowedIndexes.size() - 1);
-
-        joiners = addJoiners(cluster, 3);
-        cluster.waitUntilServing(joiners, TIMEOUT);
-        assertThat(joiners)
-            .anySatisfy(node -> assertThat(node.getLogFile()).content().contains("waits behind"));
-
-        try (Connection connection = testCluster.connect(first)) {
-          Queries.execute(connection, "CREATE TABLE seat (id int PRIMARY KEY)");
-          waitUntil(
-              "a replica with a client has all processors",
-              () -> {
-                Queries.execute(connection, "SELECT count(*) FROM seat");
-                return listProcessorCounts(first).equals(Set.of(allowedIndexes.size()));
-              });
-        }
-        waitUntilAllThreadsHave(joiners.getFirst(), allowedIndexes.size() - 1);
-        assertThat(listProcessorCounts(seller)).containsExactly(2);
+        waitUntil(
+            "the node reserves a processor",
+            () -> reservedIndexes.addAll(observer.readReservedIndexes()));
       } finally {
         isStopped.set(true);
       }
     }
-
     for (Future<?> client : clients) {
       client.get();
     }
-    waitUntilAllThreadsHave(joiners.getFirst(), allowedIndexes.size());
+    return reservedIndexes;
   }
 
-  private static List<LocalNode> addJoiners(LocalCluster cluster, int count) throws IOException {
-    return cluster.addNodes(count, new NodeOptions(List.of("--never-vote"), List.of()));
+  private static String readLog(LocalNode node) {
+    return contentOf(node.getLogFile().toFile(), StandardCharsets.UTF_8);
   }
 
   private int runQueries(LocalNode node, AtomicBoolean isStopped) throws Exception {

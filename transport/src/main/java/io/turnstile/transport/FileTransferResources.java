@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** The threads, buffers and timer that the file connections of one node share. Thread-safe. */
 final class FileTransferResources implements AutoCloseable {
@@ -41,7 +42,7 @@ final class FileTransferResources implements AutoCloseable {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("peer-bulk-io").daemon().factory());
   private final SliceReader.Budget openFiles = new SliceReader.Budget();
-  private final UploadPacer uploadPacer = new UploadPacer();
+  private final UploadPacer uploadPacer = new UploadPacer(System::nanoTime, LockSupport::parkNanos);
   private final ScheduledExecutorService timer;
 
   /** Limits the whole slices that senders hold to an eighth of the direct memory. */

@@ -2,8 +2,9 @@ package io.turnstile.transport;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /** Spaces the parts that all file connections of a node send. Thread-safe. */
 final class UploadPacer {
@@ -23,15 +24,24 @@ final class UploadPacer {
   /** A waiting sender notices a pause, its end or an abort within this time. */
   private static final long MAX_PARK_NANOS = Duration.ofMillis(10).toNanos();
 
+  private final LongSupplier nanoClock;
+  private final LongConsumer parker;
   private volatile long bytesPerSecond = UNLIMITED;
   private volatile Runnable activityListener = () -> {};
 
   // Guarded by this object's monitor.
-  private long nextStartNanos = System.nanoTime();
+  private long nextStartNanos;
   private long pauseCount;
   private long sentBytes;
   private boolean wasLimited;
   private int waitingCount;
+
+  /** {@code parker} blocks for at most the given nanoseconds of {@code nanoClock}. */
+  UploadPacer(LongSupplier nanoClock, LongConsumer parker) {
+    this.nanoClock = nanoClock;
+    this.parker = parker;
+    nextStartNanos = nanoClock.getAsLong();
+  }
 
   /** {@code listener} runs before each part, and must not block. */
   void setActivityListener(Runnable listener) {
@@ -42,7 +52,7 @@ final class UploadPacer {
   synchronized void setBytesPerSecond(long newBytesPerSecond) {
     if (newBytesPerSecond == 0 && bytesPerSecond != 0) {
       pauseCount++;
-      nextStartNanos = System.nanoTime();
+      nextStartNanos = nanoClock.getAsLong();
     }
     bytesPerSecond = newBytesPerSecond;
   }
@@ -63,7 +73,7 @@ final class UploadPacer {
       long reservedPauseCount;
       synchronized (this) {
         long rate = bytesPerSecond;
-        long nowNanos = System.nanoTime();
+        long nowNanos = nanoClock.getAsLong();
         reservedPauseCount = pauseCount;
         if (rate == 0) {
           partBytes = 0;
@@ -97,10 +107,10 @@ final class UploadPacer {
   private boolean parkUntil(
       long deadlineNanos, long reservedPauseCount, BooleanSupplier isAborted) {
     while (true) {
-      LockSupport.parkNanos(Math.min(deadlineNanos - System.nanoTime(), MAX_PARK_NANOS));
+      parker.accept(Math.min(deadlineNanos - nanoClock.getAsLong(), MAX_PARK_NANOS));
       synchronized (this) {
         boolean isCancelled = pauseCount != reservedPauseCount || isAborted.getAsBoolean();
-        if (isCancelled || deadlineNanos - System.nanoTime() <= 0) {
+        if (isCancelled || deadlineNanos - nanoClock.getAsLong() <= 0) {
           waitingCount--;
           return !isCancelled;
         }
