@@ -24,8 +24,27 @@ Writes stop while either node is down, and the permanent loss of one needs `reco
 needs `--never-vote`. A join still refuses no write: the second node is promoted only once it serves and has caught up as a learner, and it reports ready only after that.
 
 That leaves one step. With real processes under load, a joiner that was killed or paused in `COPYING`, `CATCHING_UP`, `CHECKING_DIGESTS` or at the start of `SERVING` stopped no write. At the leader's change of voters,
-before the joiner was ready, both faults stopped all writes until `recover`, which lost nothing; `node remove` timed out. The leader could withdraw a change that it has not committed, because the joiner cannot be elected without it.
-That would only move the step by one round trip, so it is not built.
+before the joiner was ready, both faults stopped all writes until `recover`, which lost nothing; `node remove` timed out.
+## Why the leader does not withdraw a promotion
+
+The leader of `{L}` has appended the change to `{L, J}`, and J stops answering. By Raft alone, L could append `{L}` again and commit, because every majority of
+either configuration contains L. This entry first called that safe and merely of little use. It is not safe, because L's disk can be copied or restored.
+
+1. An image of L from after the change is one of two voters. It needs no `confirm-move`, unlike an only voter's, because J's answer proves that it has every commit.
+2. L cannot tell a dead J from one that is beyond a partition, beside such an image. Its inputs are the same.
+3. So if L ever commits alone again, there are two histories. If L is restored to that image instead, it loses what it committed alone, and nothing notices.
+
+L cannot learn whether an image exists, so from the moment that the change is on its disk only an operator can say that J is gone, by `recover`.
+
+| Option, by reasoning | Why not |
+|---|---|
+| Truncate the change | The image has it still. An origin can also have acknowledged later batches from the two nodes' answers, before L knows. |
+| Let J agree to the withdrawal beforehand, and commit with no image until L confirms | L's confirmation is then the step that cannot be withdrawn, and J can die just before it. |
+| Ask J once more just before the change | J can die just after any last answer. It would shorten the exposure by at most the planning interval of 100 ms. |
+| Report ready before the promotion | The same writes stop, and a ready second node no longer implies two disks. |
+
+A J that dies after it is ready stops the writes in any case, so every option only moves the start of that exposure by a fraction of a second.
+`HistorySimulationTest.copyThatHasAnUncommittedPromotionCommitsWithTheJoinerWhileTheOriginalWaits` runs steps 1 and 2. No withdrawal was built.
 
 ## Tests
 

@@ -10,6 +10,7 @@ import io.turnstile.consensus.recovery.RecoveryPlan;
 import io.turnstile.consensus.recovery.SuffixTransaction;
 import io.turnstile.log.ChangeLog;
 import io.turnstile.log.ChangeLogConfiguration;
+import io.turnstile.log.ConsensusLog;
 import io.turnstile.log.Cursor;
 import io.turnstile.log.LogPosition;
 import io.turnstile.sequencer.SequencerConfiguration;
@@ -386,6 +387,34 @@ final class HistorySimulationTest {
     Cursor acknowledged = commitBarriers(second, 3);
     simulation.runFor(SETTLING_TIME);
     assertThat(hasCommitted(replacement, acknowledged)).isTrue();
+  }
+
+  /**
+   * The original sees only a joiner that has stopped answering. If it withdrew the promotion and
+   * committed alone, there would be two histories. See journal/two-voters.md.
+   */
+  @Test
+  void copyThatHasAnUncommittedPromotionCommitsWithTheJoinerWhileTheOriginalWaits() {
+    startNodes(1);
+    SimulatedNode original = nodes.getFirst();
+    cluster.addNodes(1, 0);
+    SimulatedNode joiner = nodes.getLast();
+    ConsensusLog log = original.getCore().getChangeLog();
+    simulation.runUntil(() -> log.getState().voters().size() == 2, TIMEOUT);
+    original.expectRefusal();
+    cluster.separateNodes(List.of(original));
+    Cursor end = getEnd(original);
+    simulation.runFor(Duration.ofMillis(500));
+    SimulatedNode replacement = original.startReplacement();
+
+    simulation.runFor(TIMEOUT);
+    assertThat(log.getState().committedVoters()).hasSize(1);
+    assertThat(getEnd(original)).isEqualTo(end);
+
+    original.killProcess();
+    cluster.getLinks().unblockAll();
+    waitUntilServing(replacement);
+    assertThat(commitBarriers(joiner, 3).position()).isGreaterThan(end.position());
   }
 
   /**
