@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
 """Measures how a load, and a checked join during the sale, scale with the data. Linux only.
 
-  join_size.py load SOURCE_DIRECTORY --data-size 50GB
+  join_size.py load SOURCE_DIRECTORY --data-size 50GiB
   join_size.py join SOURCE_DIRECTORY --joiner-directory NEW_DIRECTORY
 
 `load` creates a one-node cluster with TLS, loads it and stops it. Each `join` starts that node,
-runs `bench join` with one new replica, and removes the replica. The last line is JSON.
+runs `bench join` with one new replica, and removes the replica. The last line is JSON:
+a pair is the source's and the joiner's value, or for the sale that before and during the join.
+See journal/join-50-gb.md.
 """
 
 import argparse
@@ -159,6 +161,7 @@ def measure_load(options):
             cpu_seconds = node.get_cpu_seconds()
             time.sleep(IDLE_SECONDS)
         sizes = [path.stat().st_size for path in directory.rglob("*.sst")]
+        sample_step = len(samples) // LOAD_SAMPLE_COUNT + 1
         return {
             "logical_gb": report["logicalBytes"] / 1e9,
             "load_s": report["durationSeconds"],
@@ -168,7 +171,7 @@ def measure_load(options):
             "table_gb": sum(sizes) / 1e9,
             "file_count": len(sizes),
             "stolen_s": get_stolen_seconds() - stolen_seconds,
-            "s,log_gb,written_gb,cpu_s,rss_gb": samples[:: -(len(samples) // LOAD_SAMPLE_COUNT + 1)][::-1],
+            "s,log_gb,written_gb,cpu_s,rss_gb": samples[::-sample_step][::-1],
         }
 
 
@@ -231,7 +234,7 @@ def main():
     parser.add_argument("--joiner-directory", type=Path)
     parser.add_argument("--launcher", default=Path(__file__).resolve().parents[1] / "bin/turnstile")
     parser.add_argument("--base-port", type=int, default=15432)
-    parser.add_argument("--data-size", default="5GB")
+    parser.add_argument("--data-size", default="5GiB")
     parser.add_argument("--mix", default="sale")
     parser.add_argument("--memory", default="16GiB")
     parser.add_argument("--log-retention", default="2GiB")
@@ -239,7 +242,8 @@ def main():
     parser.add_argument("--warmup-seconds", type=int, default=12)
     parser.add_argument("--before-seconds", type=int, default=4)
     options = parser.parse_args()
-    if options.action == "join" and (not options.joiner_directory or options.joiner_directory.exists()):
+    joiner_directory = options.joiner_directory
+    if options.action == "join" and (not joiner_directory or joiner_directory.exists()):
         parser.error("join requires a --joiner-directory that does not exist")
     result = measure_load(options) if options.action == "load" else measure_join(options)
     print(json.dumps(round_values(result), separators=(",", ":")))
