@@ -230,3 +230,52 @@ One machine cannot answer these, because its joiners share a disk, processors an
 1. Upload pacing has only run between network namespaces. Does it delay twenty joins by more than 10% where the links have capacity?
 2. With links of 120 Mbit/s that a copy fills for minutes, does any node's backlog grow, and what share of the spare rate does the copy get?
 3. Where does the time go on the slowest node, on a new replica, and in `shop`, before and after the changes for speed?
+
+## 0.4.1 before the changes for speed: `5b5b282c`
+
+Four checked runs of the reference job on one set of machines, in this order, with default settings. Runs 3 and 4 had a warm-up of 20 s, and no reads or peak after the joins.
+No write was refused, missing or repeated, but **only the first run sustained the rate**.
+
+| | 1: `5b5b282c` | 2: 0.4.0 | 3: 0.4.0 | 4: `5b5b282c` |
+|---|---|---|---|---|
+| Time to serve; limit | **39.4; 19.4 s** | **32.0; 18.6 s** | **55.5; 19.1 s** | **48.7; 19.3 s** |
+| The limit's snapshot and link, less 4 to 4.7 MB/s of log | 6,318 MB, 330 MB/s | 6,308 MB, 343 MB/s | 6,463 MB, 343 MB/s | 6,595 MB, 345 MB/s |
+| Process start ends: half, 90%, last | 1.9, 2.7, 3.1 s | 1.3, 1.8, 2.0 s | 1.5, 2.6, 3.4 s | 1.3, 2.1, 3.8 s |
+| Copy ends | 29.5, 36.9, 38.8 s | 25.4, 25.5, 31.1 s | 27.1, 33.5, 53.7 s | 25.4, 31.1, 45.5 s |
+| Catch-up ends | 29.7, 37.7, 39.3 s | 25.5, 25.7, 32.0 s | 27.3, 35.4, 55.3 s | 25.6, 31.6, 48.3 s |
+| First read | 29.8, 37.8, 39.4 s | 25.6, 25.8, 32.0 s | 27.4, 35.6, 55.5 s | 25.7, 31.7, 48.7 s |
+| Cores of the first 18 until each serves: tunnels; TCP and TLS; other work | 1.2; 0.4; 1.2 | 1.3; 0.5; 1.2 | 1.2; 0.5; 1.1 | 1.3; 0.5; 1.1 |
+| Waiting for the host; the disk; peers | 0.6; 0.04; 0.5 | 0.5; 0.04; 0.5 | 0.7; 0.04; 0.5 | 0.5; 0.05; 0.5 |
+| Why the last was last: stolen cores of four | 1.8 | 1.8 | 2.1 | 1.7 |
+| txn/s: control, joins | 40,000; 40,000 | 38,800; 40,500 | 38,100; 34,700 | 38,600; 40,300 |
+| A write in the joins: p50, p99 | 9, 99 ms | 40, 16,100 ms | 4,400, 19,800 ms | 13, 2,800 ms |
+| Cores of an existing node: busy; stolen; idle | 3.4; 0.7; 3.7 | 3.2; 1.3; 3.5 | 2.8; 1.4; 3.7 | 3.4; 0.9; 3.6 |
+| Its statement threads: running; waiting for a core | 1.0; 0.8 | 0.9; 1.3 | 0.8; 1.3 | 0.9; 1.0 |
+| Joiners at capacity; their reads' p50, p99 | 7; 1.0, 15 s | 2; 1.7, 13 s | | |
+| Peak txn/s | 59,800 | 59,800 | | |
+
+**Pacing does not measurably delay the joins.** After the first pair I suspected it: the median joiner took 1.53 times the limit, against 1.38. The second pair reversed that, with 1.33 against 1.44.
+The joiners idled equally in all four runs, so the sources did not hold them back. In runs 1 and 3, five and six joiners lost over a core each, against one and three, and the others took over their uploads.
+
+**The sale is bound by latency, not by processors.** The nodes idle on 3.5 cores even while all of them fall behind, as in run 3. Their round trip was then 7.8 ms, against 4.9 in run 1.
+
+**A new replica's statements wait for a core.** In run 1 they ran on 0.7 to 0.8 cores, while 5.0 threads queued in the first two seconds and 1.6 in the last two, beside 0.5 to 1.3 idle cores.
+Deferred compaction took 0.5 cores throughout, the compilers 0.1 to 0.3, and the readers' own JVM about 0.7.
+
+**`shop` failed on these machines** (one run): 32,200 txn/s in the control and 26,700 in the joins, with 91,831 timeouts in the joins and 254,474 in all. The history was right.
+A write took 1,640 us in the control, of which the statements took 1,020 and RocksDB's threads 250. The hosts withheld 1.1 cores, and a node read 75 MB/s from its disk.
+
+### Links of 120 Mbit/s
+
+One checked run of `5b5b282c` at 15,000 txn/s, with all twelve nodes capped in both directions. The figures of 0.4.0 are from other machines.
+
+| | `5b5b282c` | 0.4.0 |
+|---|---|---|
+| Time to serve | 131 s | 166 s |
+| txn/s: control, joins | 15,000; 15,000 | 15,100; 13,900 |
+| Write p50: control, joins | 14, 19 ms | 17, 162 ms |
+| Longest backlog: control, joins | 1.4, 1.2 s | 0.8, 32.7 s |
+| Timeouts | 0 | 80,100 |
+
+No node's backlog grew. A source that was uploading sent 14 to 15 MB/s, its whole link. But a group copies four shards at a time, each from one source, so only four links are in use.
+The copy's 50 MB/s are 87% of the spare rate of four links, half of that of the seven nodes that do not vote, and a third of that of all twelve.
