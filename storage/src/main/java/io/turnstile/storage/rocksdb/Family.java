@@ -12,7 +12,7 @@ enum Family {
   DEFAULT("default"),
   /** Tables of wide rows. */
   WIDE("wide"),
-  /** Small relations whose entries are overwritten or deleted often. */
+  /** Small relations whose entries are overwritten or deleted often, and staged writes. */
   BUSY("busy");
 
   private final String storedName;

@@ -38,6 +38,9 @@ final class RelationMover {
   /** A relation is busy only if three quarters of this many written keys are already stored. */
   private static final int SAMPLED_KEY_COUNT = 16;
 
+  /** The relations up to this ID hold staged writes, which are deleted soon after their commit. */
+  private static final long MAX_STAGE_RELATION_ID = -2;
+
   private static final byte[] EMPTY = {};
 
   /**
@@ -151,6 +154,11 @@ final class RelationMover {
   }
 
   private Family classify(RelationWrite write, Usage usage) throws RocksDBException {
+    // In their table's family, these would overlap its appended rows, and be compacted with them.
+    // See journal/staged-load-bytes.md.
+    if (KeyLayout.readInteger(write.relation().start(), 0) <= MAX_STAGE_RELATION_ID) {
+      return Family.BUSY;
+    }
     if (usage.putBytes >= usage.putCount * MIN_WIDE_ENTRY_BYTES) {
       return Family.WIDE;
     }

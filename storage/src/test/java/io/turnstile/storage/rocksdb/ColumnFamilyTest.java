@@ -86,6 +86,34 @@ final class ColumnFamilyTest {
     assertThat(findFamilies(engine, WIDE_ID)).containsExactly(Family.DEFAULT);
   }
 
+  @ParameterizedTest(name = "valueBytes={0}")
+  @ValueSource(ints = {100, 500})
+  void separatesStagedWritesFromTheirTable(int valueBytes) throws RocksDBException {
+    var random = new Random(1);
+    int stageId = -1_000_000;
+    RocksDbEngine engine = factory.openDatabase(directory.resolve("shard"), true);
+    for (int i = 0; i < 400; i++) {
+      Mutation staged = createPut(stageId, i, valueBytes, random);
+      Mutation moved = createPut(WIDE_ID, i, valueBytes, random);
+      engine.write(List.of(staged, moved), encodeState(i));
+      rows.put(staged.key(), staged.value());
+      rows.put(moved.key(), moved.value());
+    }
+    assertThat(findFamilies(engine, stageId)).containsExactly(Family.BUSY);
+    assertThat(findFamilies(engine, WIDE_ID)).doesNotContain(Family.BUSY);
+    try (ShardEngine.Snapshot snapshot = engine.createSnapshot()) {
+      checkContents(snapshot, rows, random);
+    }
+
+    KeyRange stageKeys = getKeys(stageId);
+    engine.write(List.of(createRangeDeletion(stageKeys)), encodeState(0));
+    rows.subMap(stageKeys.start(), stageKeys.end()).clear();
+    assertThat(findFamilies(engine, stageId)).containsExactly(Family.DEFAULT);
+    try (ShardEngine.Snapshot snapshot = engine.createSnapshot()) {
+      checkContents(snapshot, rows, random);
+    }
+  }
+
   @Test
   void movesABusyRelationOnlyOutOfALargeDefaultFamily() throws RocksDBException {
     var random = new Random(1);
