@@ -11,7 +11,7 @@
 opened, and an `AFTER TRUNCATE` trigger closes restarted sequences. `CYCLE` is saved and cleared. A cutover refuses a source with another enabled
 subscription, whose row changes fire no statement trigger. In Turnstile, `REFRESH PUBLICATION` makes an added table read-only.
 
-**Not covered.** Event triggers need a superuser, as `--reverse` does. `setval` fires no trigger. A new sequence in Turnstile is open until
-`migrate start` is repeated, and a new table until the refresh, which fails if it has rows.
+**Not covered.** Event triggers need a superuser, and `setval` fires no trigger.
+[A later fix](new-objects-open-during-migration.md) closes Turnstile's new objects.
 
 **Test.** `CutoverSchemaChangeTest.fenceStaysClosedAcrossSchemaChanges` and `addedTableRejectsWritesInTurnstile`.

@@ -527,9 +527,47 @@ final class CutoverSchemaChangeTest {
     @Test
     void newSequenceIsClosedInTurnstileAtOnce() throws Exception {
       servers.runMigration("start").assertSuccess();
-      servers.executeOnBoth("CREATE SEQUENCE app.late");
-      String state = target.tryExecute("SELECT nextval('app.late')");
-      KnownIssue.expectFailure(() -> assertThat(state).isEqualTo("2200H"));
+      servers.executeOnBoth(
+          "CREATE SEQUENCE app.late; CREATE TABLE app.added (id serial PRIMARY KEY)");
+      target.execute(
+          "CREATE SEQUENCE app.own INCREMENT -1 START -5; CREATE TABLE app.notes (id serial)");
+      for (String sequence : List.of("app.late", "app.added_id_seq", "app.own")) {
+        assertThat(target.tryExecute("SELECT nextval('" + sequence + "')"))
+            .as(sequence)
+            .isEqualTo("2200H");
+      }
+      assertThat(target.tryExecute("INSERT INTO app.added VALUES (1)")).isEqualTo("25006");
+      source.execute("ALTER PUBLICATION turnstile_migration ADD TABLE app.added");
+      source.execute("SELECT nextval('app.late'); INSERT INTO app.added DEFAULT VALUES");
+      target.execute("ALTER SUBSCRIPTION turnstile_migration REFRESH PUBLICATION");
+      servers.runMigration("start").assertSuccess();
+
+      // It also opens the objects that PostgreSQL lacks.
+      servers.runMigration("cutover", LONG_PAUSE).assertSuccess();
+      assertThat(target.query("SELECT nextval('app.late'), nextval('app.own')"))
+          .containsExactly("2|-5");
+      assertThat(target.query("INSERT INTO app.added DEFAULT VALUES RETURNING id"))
+          .containsExactly("2");
+      assertThat(target.query("INSERT INTO app.notes DEFAULT VALUES RETURNING id"))
+          .containsExactly("1");
+
+      // PostgreSQL fires no event trigger for this statement.
+      source.execute("EXPLAIN ANALYZE CREATE TABLE app.explained AS SELECT 1 AS id");
+      String state = source.tryExecute("INSERT INTO app.explained VALUES (2)");
+      KnownIssue.expectFailure(() -> assertThat(state).isEqualTo("25006"));
+    }
+
+    @Test
+    void newTableOfAnotherApplicationAcceptsWrites() throws Exception {
+      target.execute("CREATE TABLE public.other (id int)");
+      try {
+        servers.runMigration("start").assertSuccess();
+        target.execute("CREATE TABLE public.added (id serial); CREATE TABLE app.added (id int)");
+        assertThat(target.tryExecute("INSERT INTO public.added DEFAULT VALUES")).isEmpty();
+        assertThat(target.tryExecute("INSERT INTO app.added VALUES (1)")).isEqualTo("25006");
+      } finally {
+        target.execute("DROP TABLE IF EXISTS public.other, public.added");
+      }
     }
 
     private void refreshReverseStream() throws Exception {

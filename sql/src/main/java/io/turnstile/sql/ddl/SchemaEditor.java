@@ -39,6 +39,7 @@ import io.turnstile.sql.planner.ExpressionResolver;
 import io.turnstile.sql.planner.LiteralContext;
 import io.turnstile.sql.planner.TablePlanner;
 import io.turnstile.sql.replication.CountedTable;
+import io.turnstile.sql.subscription.MigrationFence;
 import io.turnstile.sql.type.TimeZoneDatabase;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.transaction.Transaction;
@@ -215,6 +216,18 @@ public final class SchemaEditor {
 
   void removePendingChecks(ObjectName tableName, TableDefinition.ForeignKey foreignKey) {
     context.getDeferredConstraints().removeViolations(tableName, foreignKey);
+  }
+
+  /** Closes the new table or sequence {@code name}, if it belongs to a migration that follows. */
+  void applyMigrationFence(ObjectName name) {
+    if (isActive(ClusterVersion.SECOND)) {
+      MigrationFence.findFence(getTransaction(), catalog, name)
+          .ifPresent(
+              fence -> {
+                fence.closeObject(name);
+                sendNotice("\"" + name + "\" rejects writes until the migration's cutover");
+              });
+    }
   }
 
   void sendNotice(String message) {

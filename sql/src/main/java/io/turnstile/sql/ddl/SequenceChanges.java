@@ -41,6 +41,7 @@ final class SequenceChanges {
       new OwnerChanges(editor)
           .addObject(createSequence(name, create.options(), SqlType.INT8, Optional.empty()));
       changeOwner(name, create.options());
+      editor.applyMigrationFence(name);
     }
   }
 

@@ -109,6 +109,7 @@ final class TableChanges {
                 && key.name() == null);
     actions.sort(Comparator.comparing(action -> action instanceof AddForeignKey));
     actions.forEach(action -> applyAction(name, action));
+    editor.applyMigrationFence(name);
   }
 
   private List<ColumnDefinition> copyColumns(TableDefinition source) {

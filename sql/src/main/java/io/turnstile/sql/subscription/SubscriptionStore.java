@@ -9,6 +9,7 @@ import io.turnstile.runtime.Codec;
 import io.turnstile.runtime.MalformedDataException;
 import io.turnstile.sql.SqlException;
 import io.turnstile.sql.SqlState;
+import io.turnstile.sql.catalog.Catalog;
 import io.turnstile.storage.KeyValueIterator;
 import io.turnstile.storage.ReadView;
 import io.turnstile.transaction.KeyReader;
@@ -46,6 +47,8 @@ public final class SubscriptionStore {
   private static final Kind<CopyPart> PART = new Kind<>(5, CopyPart.class);
   private static final Kind<SourceCommit> LAST_COMMIT = new Kind<>(6, SourceCommit.class);
   private static final Kind<SourceMarker> MARKER = new Kind<>(7, SourceMarker.class);
+  private static final Kind<MigrationFence.ClosedObject> CLOSED_OBJECT =
+      new Kind<>(8, MigrationFence.ClosedObject.class);
 
   private final long id;
 
@@ -96,6 +99,7 @@ public final class SubscriptionStore {
 
   static void deleteSubscription(Transaction transaction, Subscription subscription) {
     var store = new SubscriptionStore(subscription.id());
+    new MigrationFence(transaction, new Catalog(transaction), store).releaseObjects();
     store.removeTables(transaction, store.listTables(transaction));
     List.of(POSITION, FENCE, STATUS, LAST_COMMIT, MARKER)
         .forEach(kind -> transaction.delete(encodeKey(kind, subscription.id())));
@@ -126,6 +130,16 @@ public final class SubscriptionStore {
   /** Accompanies the first {@link #putLastCommit}. */
   public void putMarker(Transaction transaction, SourceMarker marker) {
     writeRecord(transaction, MARKER, encodeKey(MARKER, id), marker);
+  }
+
+  void putClosedObject(Transaction transaction, MigrationFence.ClosedObject object) {
+    writeRecord(transaction, CLOSED_OBJECT, encodeKey(CLOSED_OBJECT, id, object.id()), object);
+  }
+
+  List<MigrationFence.ClosedObject> removeClosedObjects(Transaction transaction) {
+    List<MigrationFence.ClosedObject> objects = readRecords(transaction, CLOSED_OBJECT, id);
+    objects.forEach(object -> transaction.delete(encodeKey(CLOSED_OBJECT, id, object.id())));
+    return objects;
   }
 
   public Optional<Fence> findFence(KeyReader reader) {

@@ -37,6 +37,7 @@ final class SubscriptionFormatTest {
       store.putStatus(transaction, new WorkerStatus(1, 2, 3, 4, "e"));
       store.putLastCommit(transaction, new SourceCommit(299, Optional.of(5L)));
       store.putMarker(transaction, new SourceMarker(Optional.of(new UUID(3, 4)), 301));
+      store.putClosedObject(transaction, new MigrationFence.ClosedObject(22, "a", "q", 7));
       store.putTable(
           transaction,
           new SubscribedTable(
@@ -57,7 +58,8 @@ final class SubscriptionFormatTest {
               "150b14150415141509 0109016101741502" + "01016b010203",
               "150b141505151415091501 010901010131000501",
               "150b1415061514 01ab020105",
-              "150b1415071514 010100000000000000030000000000000004ad02");
+              "150b1415071514 010100000000000000030000000000000004ad02",
+              "150b14150815141516 01160161017107");
       SubscriptionStore.deleteSubscription(transaction, subscription);
       assertThat(readEntries(transaction)).isEmpty();
     }
