@@ -18,4 +18,5 @@ an empty one, to look for a shared snapshot on all nodes, and to download files 
 
 **Cost.** The sources upload more in such a rejoin.
 
-**Test.** `RejoinSimulationTest.replicasWithDifferentOldFilesShareTheirSnapshots`, an expected failure
+**Test.** `RejoinSimulationTest.replicasWithDifferentOldFilesShareTheirSnapshots`, an expected failure. It first searched up to 300 seeds, which took minutes after an
+unrelated change had shifted them. It now gives the replicas the files of different voters, and five of five seeds had 3.9 to 6.0 copies of the differences.

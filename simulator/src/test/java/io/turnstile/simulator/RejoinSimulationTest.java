@@ -91,21 +91,17 @@ final class RejoinSimulationTest {
         .isLessThanOrEqualTo(MAX_UPLOADED_COPIES);
   }
 
-  /** Replicas whose old files differ can choose different sources, as in one seed of about 30. */
+  /** Replicas that have the files of different voters choose different sources. */
   @Test
   void replicasWithDifferentOldFilesShareTheirSnapshots() {
-    double copies = 0;
-    for (int seed = 1; seed <= 300 && copies <= MAX_UPLOADED_COPIES; seed++) {
-      simulation = new Simulation(seed);
-      cluster = createCluster(simulation);
-      operator = new Operator(cluster);
-      List<SimulatedNode> voters = startVoters();
-      List<SimulatedNode> replicas = addReplicas(12);
-      stopUntilPurged(replicas);
-      copies = measureUploadedCopies(voters, replicas);
+    List<SimulatedNode> voters = startVoters();
+    List<SimulatedNode> replicas = addReplicas(12);
+    stopUntilPurged(replicas);
+    for (int index = 0; index < replicas.size(); index++) {
+      copyDirectory(voters.get(index % voters.size()), replicas.get(index), "shards");
     }
-    double maxCopies = copies;
-    KnownIssue.expectFailure(() -> assertThat(maxCopies).isLessThanOrEqualTo(MAX_UPLOADED_COPIES));
+    double copies = measureUploadedCopies(voters, replicas);
+    KnownIssue.expectFailure(() -> assertThat(copies).isLessThanOrEqualTo(MAX_UPLOADED_COPIES));
   }
 
   /** Starts {@code replicas}, and divides what {@code voters} upload by what a replica receives. */
