@@ -89,7 +89,7 @@ One connection copied nine steps of 200 MB into `t(id bigint primary key, v text
 | 200 MB, [staged](large-transactions.md) | 0.32, 0.79, 1.10, 0.98, 1.15, 1.14, 1.45, 1.72, 1.43 | 11.2 GB | 6.2 | 1,790 MiB |
 | 2 MB | 0.32, 0.36, 0.51, 0.54, 0.57, 0.59, 0.59, 0.67, 0.66 | 5.1 GB | 2.8 | 1,345 MiB |
 
-Storing each row twice explains a factor of two. The last three steps cost 2.4 times the control's, and more than the earlier ones. I did not find the cause.
+Storing each row twice explains a factor of two. The last three steps cost 2.4 times the control's, and more than the earlier ones. [The cause](staged-load-bytes.md) was found later, and the ratio levels off.
 
 ## Not measured
 

@@ -43,10 +43,19 @@ My first guess was the forced compaction of each deleted stage. It is a tenth of
 
 ## Result
 
-Two nodes side by side, once, each with 20 of those statements: 9.6 GB were written before and 7.4 GB after. Compaction wrote 3.4 GB and 1.5 GB.
+Two nodes side by side, once for each load, on a busy machine. Written bytes are `write_bytes` of `/proc/PID/io`; `wchar` would also count the commits that a node sends to itself.
+
+| Load | Written before, GB | After | Of that by compaction: before | After | The node's CPU seconds: before | After |
+|---|---|---|---|---|---|---|
+| 2 GB in statements of 100 MB, `--memory 2GiB` | 9.6 | 7.4 | 3.4 | 1.5 | | |
+| 10 GB in statements of 200 MB, `--memory 4GiB` | 59.4 | 49.7 | 27.0 | 17.9 | 1,068 | 842 |
+
+After its first GB, each GB of the second load wrote 5.4 to 6.4 GB before and 4.5 to 6.0 GB after, with no trend. **The gain is smaller than in the replay.** Its mover kept up, whereas a real node can have three published stages, which are flushed and compacted before their deletion.
+The replay also lacked a statement's last rows; see below.
 
 **Cost.** While a large stage exists, a busy table shares its levels with it, so a lookup there can visit more files. A sale beside such a load was not timed.
 
 ## What remains
 
-Each row is still logged and flushed twice. Publishing a stage in place would need a new format. The last rows of a statement commit as ordinary writes, ahead of the moved ones, so some of the table's files still overlap.
+Each row is still logged and flushed twice. Publishing a stage in place would need a new format. The last rows of a statement commit as ordinary writes, ahead of the moved ones, so the table's flushed files still overlap, and the second load rewrote them once.
+Staging those rows too would change which of two conflicting transactions loses.
