@@ -65,3 +65,5 @@ warm-up, in alternating runs without the history check.
 |---|---|---|
 | `hot-event` | 20,800; 21,100; 20,600 | 9,200; 9,700; 9,700 |
 | `sale` | 42,100; 41,400; 42,200 | 40,600; 42,800; 41,600 |
+
+The causes of that loss, and their remedies, are in [a later entry](skip-locked-latency.md).

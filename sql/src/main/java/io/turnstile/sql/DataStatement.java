@@ -1,8 +1,10 @@
 package io.turnstile.sql;
 
+import io.turnstile.runtime.ClusterVersion;
 import io.turnstile.sql.access.Authorizer;
 import io.turnstile.sql.catalog.SearchPath;
 import io.turnstile.sql.executor.SkipLockedQueue;
+import io.turnstile.sql.executor.StaleSnapshotException;
 import io.turnstile.sql.expression.DeferredActions;
 import io.turnstile.sql.expression.EngineServices;
 import io.turnstile.sql.expression.Frame;
@@ -203,12 +205,8 @@ final class DataStatement implements SqlStatement {
         isSkipping && !transaction.hasWritesOrLocks()
             ? entry.getSkipLockedQueue().awaitAdmission(context)
             : null) {
-      if (ticket != null && ticket.hasWaited()) {
-        // Replaces a read index from before the admission.
-        transaction.prefetchReadIndex();
-      }
       if (isSkipping) {
-        context.await(transaction.moveToCurrentSnapshot());
+        moveToCandidateSnapshot(transaction, context, ticket != null && ticket.hasWaited());
       }
       return StatementRetryLoop.runStatement(
           transaction,
@@ -225,10 +223,39 @@ final class DataStatement implements SqlStatement {
               return run;
             } catch (RuntimeException e) {
               run.close();
+              if (isSkipping
+                  && !transaction.isSnapshotStrict()
+                  && e instanceof SqlException error
+                  && error.getState() != SqlState.QUERY_CANCELED) {
+                // A stale candidate can have caused it, and nothing validates the read of that.
+                transaction.prefetchReadIndex();
+                throw new StaleSnapshotException();
+              }
               throw e;
             }
           });
     }
+  }
+
+  /**
+   * Precedes {@code SKIP LOCKED}. A modification whose results await validation needs no read
+   * index, unless a stale candidate could leave an effect in the session. See
+   * journal/skip-locked-latency.md.
+   */
+  private void moveToCandidateSnapshot(
+      Transaction transaction, ExecutionContext context, boolean hasWaitedForAdmission) {
+    // A sequencer of 0.4.0 reports a changed row as locked, however old the change is.
+    if (!isQuery()
+        && !changesSession()
+        && services.transactionManager().getVersionGate().isActive(ClusterVersion.SECOND)
+        && context.await(transaction.tryMoveToLocalSnapshot())) {
+      return;
+    }
+    if (hasWaitedForAdmission) {
+      // Replaces a read index from before the admission.
+      transaction.prefetchReadIndex();
+    }
+    context.await(transaction.moveToCurrentSnapshot());
   }
 
   private PlanResult createRun(

@@ -105,6 +105,34 @@ generate_series(11, 12) g JOIN seat ON id = g      | INSERT INTO seat VALUES (10
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+"""
+int     | (1, 1), (1, 3)       | (1, 2)
+int     | (1, 254), (1, 256)   | (1, 255)
+int     | (1, 257), (1, 514)   | (1, 258)
+int     | (1, -3), (1, -1)     | (1, -2)
+int     | (1, 1), (2, 2)       | (1, 2)
+text    | (1, 'a'), (1, 'b')   | (1, 'aa')
+numeric | (1, 1), (1, 2)       | (1, 1.5)
+float8  | (1, 1), (1, 2)       | (1, 1.5)
+""")
+  void newRowBetweenTwoSkippedRowsConflicts(String keyType, String lockedRows, String newRow) {
+    database.query("CREATE TABLE job (queue int, id " + keyType + ", PRIMARY KEY (queue, id))");
+    database.query("INSERT INTO job VALUES " + lockedRows);
+    try (Transaction holder = database.begin();
+        Transaction worker = database.begin()) {
+      database.query(holder, "SELECT FROM job FOR UPDATE");
+      assertThat(database.query(worker, "SELECT id FROM job" + SKIP_LOCKED)).isEmpty();
+      database.query(worker, "INSERT INTO receipt VALUES (1)");
+      database.query("INSERT INTO job VALUES " + newRow);
+      assertConflicts(worker);
+    }
+  }
+
   @Test
   void skippedRowCanChangeAndStillMatch() {
     try (Transaction holder = database.begin();

@@ -192,6 +192,10 @@ public final class TestTransactionManager implements TransactionManager, AutoClo
     return node.origin.getStatistics().lockRequestCount.sum();
   }
 
+  long getReadIndexCount() {
+    return node.origin.getStatistics().getReadIndexCount();
+  }
+
   /** Leaves {@code limitBytes} for the reads and writes of all transactions. Call it once. */
   void limitTransactionMemory(long limitBytes) {
     long excessBytes = node.transactionMemory.getLimitBytes() - limitBytes;

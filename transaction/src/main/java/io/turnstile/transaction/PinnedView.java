@@ -3,11 +3,15 @@ package io.turnstile.transaction;
 import io.turnstile.log.KeyRange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Reads that are not validated, on a snapshot that stays when its transaction moves to another. */
 public interface PinnedView extends KeyReader, AutoCloseable {
   /** Like {@link TransactionLocks#lockAvailable}, for candidates that were read from this view. */
   CompletableFuture<Transaction.Selection> lockAvailable(List<byte[]> candidateKeys, int count);
+
+  /** Like {@link #get}, on the snapshot to which the transaction has moved since. */
+  byte @Nullable [] getPresentValue(byte[] key);
 
   /**
    * Makes the commit validate {@code key}. Returns false if its value in the transaction's snapshot

@@ -5,7 +5,10 @@ package io.turnstile.transaction;
  * ends.
  */
 public interface RowFilter {
-  /** Returns whether the entries are the rows themselves, and not those of a secondary index. */
+  /**
+   * Returns whether the entries are the rows themselves, and not those of a secondary index. All
+   * their keys then have the same number of components.
+   */
   boolean isPrimary();
 
   /** Returns whether another row can take the key of a deleted entry, as in a unique index. */

@@ -107,6 +107,13 @@ public interface Transaction
   /** Like {@link #ensureStrictSnapshot}, but includes every commit that precedes this call. */
   CompletableFuture<Void> moveToCurrentSnapshot();
 
+  /**
+   * Moves to this node's newest snapshot that is not provisional, without a round trip. Returns
+   * false and changes nothing unless the transaction is {@link Freshness.Validated}, has neither
+   * writes nor forwarded values, and has not requested a read index.
+   */
+  CompletableFuture<Boolean> tryMoveToLocalSnapshot();
+
   /** Declares that a client relies on the position of the present snapshot, which is strict. */
   void retainSnapshot();
 

@@ -20,8 +20,7 @@ public interface TransactionView extends KeyReader {
 
   /**
    * Returns this view on the present snapshot, for the candidates of {@code SKIP LOCKED}. Follows
-   * {@link Transaction#moveToCurrentSnapshot}: any later change to a candidate then comes from a
-   * transaction that is concurrent with the statement, which is the reason to skip it.
+   * {@link Transaction#moveToCurrentSnapshot} or {@link Transaction#tryMoveToLocalSnapshot}.
    */
   PinnedView pinSnapshot();
 

@@ -129,6 +129,44 @@ final class LockingTest {
   }
 
   @Test
+  void candidateIsLockedUntilItsWriteCommits() {
+    Transaction buyer = cluster.beginStrict(1);
+    CompletableFuture<LogPosition> write = startSlowWrite();
+    PinnedView view = buyer.pinSnapshot();
+    List<byte[]> candidates = List.of(FIRST_KEY, SECOND_KEY);
+
+    assertThat(simulation.await(view.lockAvailable(candidates, 1)))
+        .isEqualTo(new Transaction.Selection(List.of(1), List.of()));
+    assertThat(write).isNotDone();
+
+    simulation.await(write);
+    assertThat(simulation.await(view.lockAvailable(candidates, 1)))
+        .isEqualTo(new Transaction.Selection(List.of(1), List.of(0)));
+  }
+
+  /** The writer's origin can learn of the commit before the sequencer does. */
+  @Test
+  void candidateIsNotLockedAfterAnEarlyReplyToItsWrite() {
+    Transaction buyer = cluster.beginStrict(1);
+    cluster.isQuorumStalled = true;
+    var _ = startSlowWrite();
+
+    CompletableFuture<?> selection = buyer.lockAvailable(List.of(FIRST_KEY), 1);
+
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(selection).isNotDone();
+  }
+
+  private CompletableFuture<LogPosition> startSlowWrite() {
+    Transaction writer = cluster.beginStrict(2);
+    writer.put(FIRST_KEY, encodeValue(1));
+    cluster.fsyncMicros = 500_000;
+    CompletableFuture<LogPosition> commit = writer.commit();
+    simulation.runFor(Duration.ofMillis(100));
+    return commit;
+  }
+
+  @Test
   void youngerTransactionLosesADeadlock() {
     Transaction older = beginAndLock(0, FIRST_KEY);
     Transaction younger = beginAndLock(1, SECOND_KEY);

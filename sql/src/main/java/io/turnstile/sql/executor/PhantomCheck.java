@@ -108,7 +108,7 @@ public record PhantomCheck(
       List<byte[]> keys = new ArrayList<>();
       for (byte[] key : changedKeys) {
         frame.countRow();
-        byte[] value = frame.getTransaction().getUntracked(key);
+        byte[] value = frame.getPinnedView().getPresentValue(key);
         if (value != null
             && !frame.getView().hasLaterWrite(key)
             && getMatcher().canMatch(key, value)) {

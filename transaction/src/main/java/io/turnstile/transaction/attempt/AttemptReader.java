@@ -131,7 +131,9 @@ final class AttemptReader {
   }
 
   PinnedView pinSnapshot(WriteSet.@Nullable Savepoint end) {
-    requireStrictSnapshot();
+    if (getActiveSnapshot().isProvisional()) {
+      throw new IllegalStateException("a provisional snapshot cannot be pinned");
+    }
     return new SnapshotView(lifecycle.pinSnapshot(), end);
   }
 
@@ -326,6 +328,11 @@ final class AttemptReader {
     @Override
     public CompletableFuture<Selection> lockAvailable(List<byte[]> candidateKeys, int count) {
       return locker.lockAvailable(candidateKeys, count, snapshot.getPosition());
+    }
+
+    @Override
+    public byte @Nullable [] getPresentValue(byte[] key) {
+      return read(getActiveSnapshot(), key, false, end);
     }
 
     @Override

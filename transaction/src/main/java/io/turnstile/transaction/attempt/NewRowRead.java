@@ -99,12 +99,37 @@ final class NewRowRead implements ReadSet.Read {
       }
       return;
     }
+    List<byte[]> cutKeys = filter.isPrimary() ? exemptKeys : addIndexedRowsTo(plan);
+    listGaps(range, cutKeys, filter.isPrimary()).forEach(plan::addRangeRead);
+  }
+
+  /**
+   * Returns {@code range} without the ascending {@code keys}. The sequencer checks each part, so
+   * those of a primary index that can hold no row are omitted. See journal/skip-locked-latency.md.
+   */
+  static List<KeyRange> listGaps(KeyRange range, List<byte[]> keys, boolean isPrimary) {
+    List<KeyRange> gaps = new ArrayList<>();
     byte[] start = range.start();
-    for (byte[] key : filter.isPrimary() ? exemptKeys : addIndexedRowsTo(plan)) {
-      plan.addRangeRead(new KeyRange(start, key));
-      start = KeyLayout.getSuccessor(key);
+    for (int i = 0; i < keys.size(); i++) {
+      if (i == 0 || !isPrimary || !areConsecutive(keys.get(i - 1), keys.get(i))) {
+        gaps.add(new KeyRange(start, keys.get(i)));
+      }
+      start = KeyLayout.getSuccessor(keys.get(i));
     }
-    plan.addRangeRead(new KeyRange(start, range.end()));
+    gaps.add(new KeyRange(start, range.end()));
+    return gaps;
+  }
+
+  /**
+   * Returns true only if no key with as many components lies between the two. Such a key would
+   * extend {@code first}, whose last component has a fixed length unless it ends with a zero byte.
+   */
+  private static boolean areConsecutive(byte[] first, byte[] second) {
+    int lastIndex = first.length - 1;
+    return second.length == first.length
+        && Arrays.mismatch(first, second) == lastIndex
+        && first[lastIndex] != 0
+        && Byte.toUnsignedInt(second[lastIndex]) == Byte.toUnsignedInt(first[lastIndex]) + 1;
   }
 
   /** A row can change without its entry. Returns the keys of the exempt rows' entries. */

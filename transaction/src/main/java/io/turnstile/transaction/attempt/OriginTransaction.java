@@ -416,6 +416,13 @@ public final class OriginTransaction implements Transaction {
   }
 
   @Override
+  public CompletableFuture<Boolean> tryMoveToLocalSnapshot() {
+    return freshness instanceof Freshness.Validated
+        ? runWhileActive(refresher::tryMoveToLocalSnapshot)
+        : CompletableFuture.completedFuture(false);
+  }
+
+  @Override
   public void prefetchReadIndex() {
     refresher.prefetchReadIndex();
   }

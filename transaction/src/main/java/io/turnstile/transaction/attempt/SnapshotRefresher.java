@@ -143,6 +143,19 @@ final class SnapshotRefresher {
             .thenRun(this::markStrict);
   }
 
+  /** See {@link Transaction#tryMoveToLocalSnapshot}. */
+  CompletableFuture<Boolean> tryMoveToLocalSnapshot() {
+    if (isSnapshotStrict
+        || prefetchedReadIndex != null
+        || !writes.isEmpty()
+        || attempt.getSnapshot().hasForwardedValues()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    long appliedPosition = attempt.services().snapshots().getAppliedPosition();
+    return refresh(Math.max(appliedPosition, attempt.remote().getRequiredPosition()))
+        .thenApply(_ -> true);
+  }
+
   /** Moves to a snapshot with the last write to every locked key. */
   CompletableFuture<Void> refreshAfterLocks() {
     if (prefetchedReadIndex == null) {

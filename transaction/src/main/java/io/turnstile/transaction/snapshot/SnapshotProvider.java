@@ -52,6 +52,11 @@ public final class SnapshotProvider {
     return !isEnded && gate.getNotServingReason().isEmpty();
   }
 
+  /** Returns a position for which {@link #acquireSnapshot} need not wait. */
+  public long getAppliedPosition() {
+    return gate.getServedPosition();
+  }
+
   /** Fails the transactions of this history. Precedes the first use of the next source. */
   public void end() {
     isEnded = true;
