@@ -355,7 +355,7 @@ final class SubscriptionCopyTest {
    * @param isRefreshed whether a refresh first removes {@code t} from the second subscription
    */
   private void applyRowOfSecondSubscription(String change, boolean isRefreshed) throws Exception {
-    pair.executeOnTarget("ALTER SUBSCRIPTION s DISABLE");
+    pair.disableCopyWithRows("t");
     pair.executeOnSource("CREATE DATABASE second");
     try (Connection source =
         DriverManager.getConnection(postgres.getJdbcUrl().replace("/postgres?", "/second?"))) {

@@ -61,6 +61,21 @@ record SubscriptionPair(Connection source, Connection target) {
     waitUntil("every table is ready", this::isReady);
   }
 
+  /** Each attempt of a failing copy without a key empties its table first. */
+  void disableCopyWithRows(String tableName) throws Exception {
+    String sql = "SELECT FROM " + tableName + " LIMIT 1";
+    waitUntil(
+        "the subscription is disabled with rows in " + tableName,
+        () -> {
+          executeOnTarget("ALTER SUBSCRIPTION s ENABLE");
+          if (query(target, sql).isEmpty()) {
+            return false;
+          }
+          executeOnTarget("ALTER SUBSCRIPTION s DISABLE");
+          return !query(target, sql).isEmpty();
+        });
+  }
+
   void waitForError(String expectedText) throws Exception {
     waitUntil("the error has " + expectedText, () -> readError().contains(expectedText));
   }

@@ -198,14 +198,8 @@ final class SubscriptionUpgradeTest {
     pair.executeOnSource(FILL_TABLE.formatted("w", "g"));
     pair.executeOnTarget("ALTER TABLE w ADD CONSTRAINT e CHECK (n <> 1500)");
     pair.executeOnTarget("ALTER SUBSCRIPTION s REFRESH PUBLICATION");
-    pair.waitUntil(
-        "the copy has stopped with some rows",
-        () -> {
-          pair.executeOnTarget("ALTER SUBSCRIPTION s ENABLE");
-          pair.waitForError("\"e\"");
-          pair.executeOnTarget("ALTER SUBSCRIPTION s DISABLE");
-          return !query(pair.target(), "UPDATE w SET k = -1 WHERE k = 1 RETURNING k").isEmpty();
-        });
+    pair.disableCopyWithRows("w");
+    pair.executeOnTarget("UPDATE w SET k = -1 WHERE k = (SELECT min(k) FROM w)");
     pair.executeOnTarget("ALTER TABLE w DROP CONSTRAINT e; ALTER SUBSCRIPTION s ENABLE");
     pair.waitUntil(
         "the copy is decided", () -> pair.isReady() || pair.readError().startsWith("55000"));
