@@ -18,7 +18,7 @@ to 2^37. No slot continues across a recovery, so a stream needs only one offset.
 | A random offset | Sinks that order rows by LSN would ignore the new copy. |
 | **A stored offset that grows** | Chosen |
 
-**Limits.** A recovery before `finalize` has no offset. The gap covers discarded commits of 20 days at 40,000 txn/s. The offset wraps around
+**Limits.** A recovery before `finalize` has no offset, because a node of 0.4.0, also after a rollback, would give the same commits other LSNs. The gap covers discarded commits of 20 days at 40,000 txn/s. The offset wraps around
 after 64 to 128 recoveries, so that LSNs stay positive.
 
 **Test.** `LostSlotTest.newSlotRefusesTheLsnOfADiscardedCommitThatTheLogHasPassed`, `TermHistoryTest.eachRecoveryHasItsOwnLsnOffset`.

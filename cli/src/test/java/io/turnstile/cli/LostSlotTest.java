@@ -1,14 +1,15 @@
 package io.turnstile.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.turnstile.server.ClusterStatus;
 import io.turnstile.sql.type.UnsignedValues;
 import io.turnstile.testing.KnownIssue;
 import io.turnstile.workload.Queries;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
@@ -26,10 +27,10 @@ final class LostSlotTest {
   private LocalNode survivor;
   private long consumerLsn;
 
-  @BeforeEach
-  void discardReceivedCommits() throws Exception {
+  /** {@code voterOptions} decide the cluster version. */
+  private void discardReceivedCommits(LocalCluster.NodeOptions voterOptions) throws Exception {
     cluster = testCluster.create(2, 2);
-    LocalNode voter = cluster.addNodes(1, LocalCluster.NodeOptions.NONE).getFirst();
+    LocalNode voter = cluster.addNodes(1, voterOptions).getFirst();
     survivor =
         cluster
             .addNodes(1, new LocalCluster.NodeOptions(List.of("--never-vote"), List.of()))
@@ -58,6 +59,7 @@ final class LostSlotTest {
 
   @Test
   void problemsOfTheClusterNameALostSlot() throws Exception {
+    discardReceivedCommits(LocalCluster.NodeOptions.NONE);
     try (Connection connection = testCluster.connect(survivor)) {
       assertThat(PublisherTest.query(connection, "SELECT wal_status FROM pg_replication_slots"))
           .containsExactly("lost");
@@ -74,14 +76,10 @@ final class LostSlotTest {
   /** The consumer omits the new initial copy, so it would skip the rows before its LSN. */
   @Test
   void newSlotRefusesTheLsnOfADiscardedCommitThatTheLogHasPassed() throws Exception {
+    discardReceivedCommits(LocalCluster.NodeOptions.NONE);
     try (Connection connection = testCluster.connect(survivor);
         var feed = new FeedClient(cluster.getJdbcUrl(survivor))) {
-      Queries.execute(connection, "SELECT pg_drop_replication_slot('orders_feed')");
-      Queries.execute(connection, CREATE_SLOT);
-      long firstLsn = FeedClient.readCurrentLsn(connection);
-      for (int index = 0; index < 4 * DISCARDED_COMMIT_COUNT; index++) {
-        Queries.execute(connection, "INSERT INTO t VALUES (" + index + ")");
-      }
+      long firstLsn = replaceSlotAndPassDiscardedPositions(connection);
       long lastLsn = FeedClient.readCurrentLsn(connection);
       assertThat(lastLsn).isGreaterThan(consumerLsn);
       PublisherTest.assertFails(() -> feed.startStream("orders_feed", "p", consumerLsn), "22023");
@@ -108,5 +106,30 @@ final class LostSlotTest {
                       .getFirst()))
           .isBetween(consumerLsn + 1, firstLsn);
     }
+  }
+
+  @Test
+  void newSlotRefusesTheLsnOfACommitThatWasDiscardedBeforeFinalize() throws Exception {
+    discardReceivedCommits(PreviousRelease.createNodeOptions());
+    try (Connection connection = testCluster.connect(survivor);
+        var feed = new FeedClient(cluster.getJdbcUrl(survivor))) {
+      replaceSlotAndPassDiscardedPositions(connection);
+      SQLException refusal =
+          catchThrowableOfType(
+              SQLException.class, () -> feed.startStream("orders_feed", "p", consumerLsn));
+      KnownIssue.expectFailure(() -> assertThat((Throwable) refusal).isNotNull());
+    }
+  }
+
+  /** Returns the LSN between the new slot's creation and the first row. */
+  private static long replaceSlotAndPassDiscardedPositions(Connection connection)
+      throws SQLException {
+    Queries.execute(connection, "SELECT pg_drop_replication_slot('orders_feed')");
+    Queries.execute(connection, CREATE_SLOT);
+    long firstLsn = FeedClient.readCurrentLsn(connection);
+    for (int index = 0; index < 4 * DISCARDED_COMMIT_COUNT; index++) {
+      Queries.execute(connection, "INSERT INTO t VALUES (" + index + ")");
+    }
+    return firstLsn;
   }
 }
