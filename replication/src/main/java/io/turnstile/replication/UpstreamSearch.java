@@ -35,7 +35,7 @@ final class UpstreamSearch {
 
     /**
      * No node can continue. {@code isUnanimous} tells that every voter and serving node refused.
-     * {@code respondingNodeIds} includes the nodes without a log.
+     * {@code respondingNodeIds} are those that have described their logs.
      */
     record Refused(
         LogPosition position, String reason, boolean isUnanimous, Set<Integer> respondingNodeIds)
@@ -102,7 +102,10 @@ final class UpstreamSearch {
         eventLoop.onCompletion(
             TailProtocol.sendProbe(context.network(), member),
             status -> {
-              respondingNodeIds.add(member.nodeId());
+              // A node whose reads hang answers without bounds, although it has a log.
+              if (status.bounds().isPresent()) {
+                respondingNodeIds.add(member.nodeId());
+              }
               status
                   .bounds()
                   // A log from before this log's forced recovery can neither continue nor refute

@@ -27,8 +27,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A copy finishes while a peer stays slow, and after a restart in any of its phases. The voter's
@@ -63,6 +63,13 @@ final class JoinLivenessTest {
     RESTART_WHILE_COPYING,
     RESTART_WHILE_CATCHING_UP,
     RESTART_WHILE_CHECKING_DIGESTS
+  }
+
+  /** Why the only peer that continues the replica's log does not offer it. */
+  enum Silence {
+    MARKED_DOWN,
+    CUT_OFF,
+    HUNG_LOG_READS
   }
 
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
@@ -173,8 +180,8 @@ final class JoinLivenessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void logThatAnArchiveNeedsIsKeptWhileASilentPeerMayContinueIt(boolean isMarkedDown) {
+  @EnumSource
+  void logThatAnArchiveNeedsIsKeptWhileASilentPeerMayContinueIt(Silence silence) {
     startCluster(1, /* keepsLog= */ false);
     cluster.addNonVoters(1, 0);
     replica = cluster.getNodes().getLast();
@@ -189,8 +196,11 @@ final class JoinLivenessTest {
         () ->
             getLog(voter).getLastBounds().start().position().isAfter(logEnd.position().plus(100)));
     getLog(voter).createPin(getLog(voter).getLastBounds().start().position());
-    peer.getProcess().setPaused(isMarkedDown);
-    cluster.getLinks().blockDirection(peer.getHost(), replica.getHost());
+    switch (silence) {
+      case MARKED_DOWN -> peer.getProcess().setPaused(true);
+      case CUT_OFF -> cluster.getLinks().blockDirection(peer.getHost(), replica.getHost());
+      case HUNG_LOG_READS -> peer.getProcess().setTaskDelay("tail-reader", Duration.ofSeconds(70));
+    }
     simulation.runFor(Duration.ofSeconds(20));
     replica.startProcess();
     waitUntil(replica::isStarted);
@@ -206,6 +216,7 @@ final class JoinLivenessTest {
 
     peer.getProcess().setPaused(false);
     cluster.getLinks().unblockAll();
+    peer.getProcess().setTaskDelay("tail-reader", Duration.ZERO);
     assertServes();
     assertThat(hasPurged(replica, logEnd)).isFalse();
   }
