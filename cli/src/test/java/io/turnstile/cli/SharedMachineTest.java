@@ -109,7 +109,16 @@ final class SharedMachineTest {
       }
       assertThat(joiners).noneMatch(joiner -> readLog(joiner).contains("phase=COPYING"));
 
-      reservation.finishJoin();
+      // The admitted join cannot end meanwhile.
+      seller.sendSignal("STOP");
+      try {
+        reservation.finishJoin();
+        waitUntil(
+            "a real joiner holds the admission",
+            () -> SharingStub.isOldestJoinerRefused(seller, allowedIndexes));
+      } finally {
+        seller.sendSignal("CONT");
+      }
       cluster.waitUntilServing(joiners, TIMEOUT);
       assertThat(joiners).allMatch(joiner -> readLog(joiner).contains("phase=COPYING"));
       waitUntilAllThreadsHave(joiners.getFirst(), processorCount - 1);

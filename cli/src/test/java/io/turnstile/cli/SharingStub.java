@@ -23,7 +23,7 @@ final class SharingStub implements Processors, Clock {
 
   private final Set<String> clusterAddresses;
   private final BitSet allowedSet = new BitSet();
-  private final Duration clockOffset;
+  private Duration clockOffset;
   private final ProcessorSharing sharing;
   private BitSet usableSet = allowedSet;
   private long totalTime;
@@ -33,6 +33,16 @@ final class SharingStub implements Processors, Clock {
     processorIndexes.forEach(allowedSet::set);
     this.clockOffset = clockOffset;
     sharing = new ProcessorSharing(this, this, DIRECTORY, UUID.randomUUID());
+  }
+
+  /** Returns whether a joiner that has started before all others must wait for an admitted one. */
+  static boolean isOldestJoinerRefused(LocalNode seed, List<Integer> processorIndexes) {
+    var stub = new SharingStub(seed, processorIndexes, Duration.ofHours(-1));
+    stub.clockOffset = Duration.ZERO;
+    for (JoinStage stage : List.of(JoinStage.AWAITING_ADMISSION, JoinStage.INACTIVE)) {
+      stub.sharing.updateState(new NodeState(stub.clusterAddresses, 0, false, true, stage));
+    }
+    return !stub.sharing.isAdmitted();
   }
 
   /** Returns the processors that a replica without clients must avoid. */

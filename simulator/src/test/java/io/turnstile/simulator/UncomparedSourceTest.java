@@ -59,6 +59,14 @@ final class UncomparedSourceTest {
   }
 
   @Test
+  void onlyMemberComparesItselfAndIsThenASource() {
+    removeNode(voter, stopReplicaAndMarkVoter().getLastNodeId());
+
+    simulation.runUntil(() -> service.findRefusalReason().isEmpty(), TIMEOUT);
+    simulation.runUntil(startReplica()::isServing, TIMEOUT);
+  }
+
+  @Test
   void replicaCopiesItsAbsentShardFromAnUncomparedNode() {
     SimulatedNode replica = stopReplicaAndMarkVoter();
     replica.getDisk().deleteRecursively(SimulatedNode.DATA_DIRECTORY.resolve("shards/shard-1"));
