@@ -8,7 +8,8 @@
 ready until five checks have failed, which takes 2.5 s. A node that listened again before that got logins until the next check.
 
 **Fix.** `/readyz` answers 503 for 2 s before the node can refuse a login, at both ends of a restart. A drain lasts that long if anybody has
-requested `/readyz`. A node with a log opens its SQL port when it serves, or after 2 s; until then HAProxy selects another node. The start's half covers
+requested `/readyz`. A node with a log opens its SQL port when it serves, or 2 s after its first answer to `/readyz`, but within 5 s; until then HAProxy
+selects another node. I first counted from the start of the HTTP listener, and a reviewer (a model) noted that a cold JVM can answer later than that. The start's half covers
 a kill and an upgrade from 0.4.0, and the stop's half a rollback to it.
 
 | Other option, by reasoning | Why not |

@@ -74,6 +74,7 @@ public final class Node {
    */
   private static final Duration HEALTH_CHECK_DELAY = Duration.ofSeconds(2);
 
+  private static final Duration FIRST_HEALTH_CHECK_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration REVOCATION_POLL_INTERVAL = Duration.ofMillis(250);
   private static final int FEED_HEAP_DIVISOR = 16;
   private static final Logger logger = LoggerFactory.getLogger(Node.class);
@@ -99,7 +100,7 @@ public final class Node {
   private volatile @Nullable StatisticsService plannerStatistics;
   private volatile @Nullable SubscriptionService subscriptions;
   private volatile boolean isShuttingDown;
-  private volatile boolean hasHealthChecks;
+  private final CompletableFuture<Void> firstHealthCheck = new CompletableFuture<>();
   private final CompletableFuture<String> listenFailure = new CompletableFuture<>();
 
   private Node(
@@ -276,7 +277,7 @@ public final class Node {
     sqlServer = null;
     if (server != null) {
       CompletableFuture<?> healthCheckDelay =
-          hasHealthChecks ? startHealthCheckDelay() : CompletableFuture.allOf();
+          firstHealthCheck.isDone() ? startHealthCheckDelay() : CompletableFuture.allOf();
       server.drain(DRAIN_TIMEOUT);
       var _ = healthCheckDelay.join();
     }
@@ -369,13 +370,18 @@ public final class Node {
             security,
             server::getConnectionCount,
             sessions,
-            () -> hasHealthChecks = true);
+            () -> firstHealthCheck.complete(null));
     var loadWeight =
         new LoadWeightService(environment, network, core, writeStatistics, statusService);
     loadWeight.start();
     new HttpServer(routes, security.map(PgSecurity.class::cast), loadWeight::requestPercent)
         .listen(resolve(configuration.httpListenAddress()));
-    var _ = startHealthCheckDelay().thenRun(() -> listenForSql(server));
+    var _ =
+        firstHealthCheck
+            .copy()
+            .completeOnTimeout(null, FIRST_HEALTH_CHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .thenCompose(_ -> startHealthCheckDelay())
+            .thenRun(() -> listenForSql(server));
     logger.info(
         "Listening: peers={} sql={} http={} security={} dataDirectory={}",
         configuration.listenAddress(),
