@@ -124,6 +124,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return resources.getAdmission().findRecentRefusal();
   }
 
+  long getUploadBytesPerSecond() {
+    return fileResources.getUploadPacer().getBytesPerSecond();
+  }
+
   void setDescriptorReserve(DescriptorReserve reserve) {
     resources.getAdmission().setReserve(reserve);
   }

@@ -57,6 +57,10 @@ final class UploadPacer {
     bytesPerSecond = newBytesPerSecond;
   }
 
+  long getBytesPerSecond() {
+    return bytesPerSecond;
+  }
+
   synchronized Usage takeUsage() {
     var usage = new Usage(sentBytes, wasLimited || waitingCount > 0);
     sentBytes = 0;

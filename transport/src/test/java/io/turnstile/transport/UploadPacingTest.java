@@ -22,6 +22,8 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,7 +42,7 @@ final class UploadPacingTest {
     private final Queue<Task> tasks =
         new PriorityQueue<>(
             Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequenceNumber));
-    private long nowNanos;
+    private volatile long nowNanos;
     private long taskCount;
 
     void advanceTime(long durationNanos) {
@@ -157,6 +159,38 @@ final class UploadPacingTest {
         assertThat(data.getBytes()).isEqualTo(ByteBuffer.wrap(contents));
       }
       var _ = firstProbe.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    }
+  }
+
+  /** Only the peer advances the monitor's clock, so it alone decides each round trip. */
+  @Test
+  void sourcePausesWhenItsProbesTakeEverLonger(@TempDir Path directory) throws Exception {
+    Path file = Files.write(directory.resolve("file"), new byte[SLICE_BYTES]);
+    var slice = new FileSlice(file, 0, SLICE_BYTES, 0, false);
+    var hasPaused = new AtomicBoolean();
+    var probeCount = new AtomicLong();
+    try (var environment = new SystemEnvironment();
+        NettyNetwork source = NettyNetwork.listen(new Address("127.0.0.1", 0));
+        NettyNetwork sequencer = NettyNetwork.listen(new Address("127.0.0.1", 0));
+        NettyNetwork joiner = NettyNetwork.createClient(Optional.empty())) {
+      sequencer.register(
+          UploadMonitor.PROBE,
+          Runnable::run,
+          request -> {
+            hasPaused.compareAndSet(false, source.getUploadBytesPerSecond() == 0);
+            loop.advanceTime(Duration.ofMillis(20 * probeCount.incrementAndGet()).toNanos());
+            return CompletableFuture.completedFuture(request);
+          });
+      source.registerBulk(READ, Runnable::run, _ -> CompletableFuture.completedFuture(slice));
+      source.startUploadPacing(
+          replaceClock(environment, loop),
+          () -> Optional.of(new Address("127.0.0.1", sequencer.getPort())));
+
+      long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+      while (!hasPaused.get()) {
+        assertThat(System.nanoTime() - deadlineNanos).as("timeout until a pause").isNegative();
+        joiner.fetch(new Address("127.0.0.1", source.getPort()), 0, READ, 0, TIMEOUT).get().close();
+      }
     }
   }
 
