@@ -17,6 +17,9 @@ and record them with the subscription. Its drop, the cutover's last step, opens 
 | Close without a record | An object that only Turnstile has would stay closed after the cutover. |
 | **Close an object if the cluster, or its schema of the migration, has no writable table** | Chosen. It needs no phase, because the decision makes the tables writable. |
 
+**What failed.** In the first version `ALTER SEQUENCE` continued from the closed sequence's limit, as an independent tester (a model) found. A wider
+type opened it, and another increment kept it closed after the cutover. It now moves to its new limit.
+
 **Cost.** Each creation reads one more key, and during a migration scans the catalog's tables. A subscribed table whose default uses a new
 sequence that PostgreSQL lacks stops the subscription until `ALTER SEQUENCE ... RESTART`.
 

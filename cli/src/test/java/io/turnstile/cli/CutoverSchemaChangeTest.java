@@ -531,6 +531,8 @@ final class CutoverSchemaChangeTest {
           "CREATE SEQUENCE app.late; CREATE TABLE app.added (id serial PRIMARY KEY)");
       target.execute(
           "CREATE SEQUENCE app.own INCREMENT -1 START -5; CREATE TABLE app.notes (id serial)");
+      target.execute(
+          "ALTER SEQUENCE app.own INCREMENT -2 MINVALUE -100; ALTER SEQUENCE app.added_id_seq AS bigint");
       for (String sequence : List.of("app.late", "app.added_id_seq", "app.own")) {
         assertThat(target.tryExecute("SELECT nextval('" + sequence + "')"))
             .as(sequence)

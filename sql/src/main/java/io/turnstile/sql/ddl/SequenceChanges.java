@@ -16,6 +16,7 @@ import io.turnstile.sql.parser.SchemaStatement.CreateSequence;
 import io.turnstile.sql.parser.SchemaStatement.ObjectType;
 import io.turnstile.sql.parser.SchemaStatement.SequenceOption;
 import io.turnstile.sql.parser.SchemaStatement.SequenceOptions;
+import io.turnstile.sql.subscription.MigrationFence;
 import io.turnstile.sql.type.SqlType;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +108,9 @@ final class SequenceChanges {
               editor.allocateId(),
               getOption(options, SequenceOption.RESTART, null, parameters.startValue()),
               false);
+    } else if (MigrationFence.tryAlterClosedSequence(
+        editor.getTransaction(), catalog, sequence, parameters)) {
+      return;
     } else {
       long reservedCount = editor.countUsedNumbers(sequence.origin().counterId());
       origin =

@@ -88,6 +88,28 @@ public final class MigrationFence {
     }
   }
 
+  /**
+   * Gives {@code sequence} the {@code parameters} and keeps it closed, if this fence has closed it.
+   * Otherwise returns false.
+   */
+  public static boolean tryAlterClosedSequence(
+      Transaction transaction,
+      Catalog catalog,
+      SequenceDefinition sequence,
+      SequenceDefinition.Parameters parameters) {
+    boolean isClosed =
+        sequence.origin().equals(createClosedOrigin(sequence))
+            && SubscriptionStore.findSubscription(transaction, MigrationObjects.NAME)
+                .map(subscription -> new SubscriptionStore(subscription.id()))
+                .filter(store -> store.hasClosedObject(transaction, sequence.id()))
+                .isPresent();
+    if (isClosed) {
+      SequenceDefinition altered = sequence.withValues(sequence.origin(), parameters);
+      catalog.putEntry(altered.withValues(createClosedOrigin(altered), parameters));
+    }
+    return isClosed;
+  }
+
   private void recordObject(SchemaObject object, long firstValue) {
     ObjectName name = object.fullName();
     store.putClosedObject(
@@ -107,13 +129,18 @@ public final class MigrationFence {
       catalog
           .findById(SequenceDefinition.class, object.id, name)
           .filter(sequence -> sequence.origin().equals(createClosedOrigin(sequence)))
-          .ifPresent(
-              sequence ->
-                  catalog.putEntry(
-                      sequence.withValues(
-                          new Origin(sequence.id(), object.firstValue, false),
-                          sequence.parameters())));
+          .ifPresent(sequence -> openSequence(sequence, object.firstValue));
     }
+  }
+
+  /** The limits can have changed since {@code firstValue} was recorded. */
+  private void openSequence(SequenceDefinition sequence, long firstValue) {
+    SequenceDefinition.Parameters parameters = sequence.parameters();
+    boolean isWithinLimits =
+        parameters.minValue() <= firstValue && firstValue <= parameters.maxValue();
+    var origin =
+        new Origin(sequence.id(), isWithinLimits ? firstValue : parameters.startValue(), false);
+    catalog.putEntry(sequence.withValues(origin, parameters));
   }
 
   private void setReadOnly(TableDefinition table, boolean isReadOnly) {

@@ -136,6 +136,10 @@ public final class SubscriptionStore {
     writeRecord(transaction, CLOSED_OBJECT, encodeKey(CLOSED_OBJECT, id, object.id()), object);
   }
 
+  boolean hasClosedObject(KeyReader reader, long objectId) {
+    return reader.get(encodeKey(CLOSED_OBJECT, id, objectId)) != null;
+  }
+
   List<MigrationFence.ClosedObject> removeClosedObjects(Transaction transaction) {
     List<MigrationFence.ClosedObject> objects = readRecords(transaction, CLOSED_OBJECT, id);
     objects.forEach(object -> transaction.delete(encodeKey(CLOSED_OBJECT, id, object.id())));
