@@ -214,6 +214,7 @@ final class LeaderTerm {
       session.getCreditAccount().setReceivedBytes(requests.sentBytes());
       if (!requests.requests().isEmpty()) {
         pacing.addThinkTime(requests.thinkTimeMicros() * 1000);
+        session.addClientTimes(requests.thinkTimeMicros(), requests.waitTimeMicros());
       }
       requests.requests().forEach(request -> processor.processRequest(session, request));
       if (requests.isAcknowledgmentDue()) {
@@ -242,11 +243,12 @@ final class LeaderTerm {
       closeOpenSessions();
     }
     blockingNodeIds = LockService.findBlockingNodeIds(sessions.values());
-    pacing.setBusyOriginCount(
-        (int) sessions.values().stream().filter(OriginSession::isBusy).count());
-    int callIntervalMicros = (int) (pacing.getCallIntervalNanos() / 1000);
+    pacing.setOriginCounts(
+        (int) sessions.values().stream().filter(OriginSession::isBusy).count(),
+        (int) sessions.values().stream().filter(OriginSession::hasBacklog).count());
     for (OriginSession session : sessions.values()) {
-      session.setCallIntervalMicros(callIntervalMicros);
+      session.setCallIntervalMicros(
+          (int) (pacing.getCallIntervalNanos(session.hasBacklog()) / 1000));
       if (session.isExpired()
           || (blockingNodeIds.contains(session.getId().nodeId())
               && session.sendProbe() > MAX_UNANSWERED_PROBE_COUNT)) {

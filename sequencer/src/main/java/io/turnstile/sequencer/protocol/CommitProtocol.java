@@ -80,6 +80,7 @@ public final class CommitProtocol {
    * @param isAcknowledgmentDue whether the origin needs {@link Replies#receivedCallCount} at once
    * @param thinkTimeMicros the recent mean time between two waits of a client, or 0 if it is
    *     unknown
+   * @param waitTimeMicros the recent mean duration of those waits, or 0 if it is unknown
    */
   public record Requests(
       SessionId sessionId,
@@ -88,7 +89,8 @@ public final class CommitProtocol {
       CommitBytes sentBytes,
       boolean isAcknowledgmentDue,
       List<Request> requests,
-      long thinkTimeMicros) {}
+      long thinkTimeMicros,
+      long waitTimeMicros) {}
 
   /**
    * The state of consensus when a response was sent.

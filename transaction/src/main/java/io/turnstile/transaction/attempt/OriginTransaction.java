@@ -22,6 +22,7 @@ import io.turnstile.transaction.snapshot.Snapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -570,17 +571,26 @@ public final class OriginTransaction implements Transaction {
               return action.get();
             });
     if (!call.isDone()) {
-      call = measureThinkTime(call);
+      call = measureClientTimes(call);
     }
     lastCall = call;
     return call;
   }
 
-  private <T extends @Nullable Object> CompletableFuture<T> measureThinkTime(
+  private <T extends @Nullable Object> CompletableFuture<T> measureClientTimes(
       CompletableFuture<T> call) {
     ThinkTime thinkTime = attempt.history().thinkTime();
     OriginContext context = services.context();
-    thinkTime.measureUntil(context.getNowNanos()).ifPresent(services.client()::addThinkTime);
-    return call.whenComplete((_, _) -> thinkTime.startAt(context.getNowNanos()));
+    long startNanos = context.getNowNanos();
+    OptionalLong thinkTimeNanos = thinkTime.measureUntil(startNanos);
+    thinkTimeNanos.ifPresent(services.client()::addThinkTime);
+    return call.whenComplete(
+        (_, _) -> {
+          long endNanos = context.getNowNanos();
+          thinkTime.startAt(endNanos);
+          if (thinkTimeNanos.isPresent()) {
+            services.client().addWaitTime(endNanos - startNanos);
+          }
+        });
   }
 }

@@ -49,6 +49,9 @@ final class SessionClient {
     /** See {@link Requests#thinkTimeMicros}. */
     long getThinkTimeMicros();
 
+    /** See {@link Requests#waitTimeMicros}. */
+    long getWaitTimeMicros();
+
     /** Returns the size of all commits of this session. */
     CommitBytes getSentBytes();
 
@@ -172,7 +175,8 @@ final class SessionClient {
                 listener.getSentBytes(),
                 current.window.addCall(sequenceNumber, sizeBytes, clock.getMonotonicNanos()),
                 requests,
-                listener.getThinkTimeMicros()),
+                listener.getThinkTimeMicros(),
+                listener.getWaitTimeMicros()),
             CommitProtocol.SESSION_TIMEOUT),
         replies -> handleReplies(current, replies),
         failure -> abandonSession(current, String.valueOf(failure.getMessage())));
