@@ -40,7 +40,7 @@ They are relative to the process's.
 
 | Threads | Voter, or has had clients | Other serving node | Not serving |
 |---|---|---|---|
-| Commit path; garbage collector | -15; -10 | -15; -10 | 6 |
+| [Commit path](slow-host.md#the-commit-threads-nice-value); garbage collector | -5; -10 | -5; -10 | 6 |
 | Statements, snapshot transfers | 5 | 5 | 8 |
 | Flushes, compaction | 5 | 12 | 12 |
 | Compilers: C1; C2 | -5; 5 | 5; `SCHED_IDLE` | 8; `SCHED_IDLE` |

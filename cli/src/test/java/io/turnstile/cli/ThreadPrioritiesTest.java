@@ -36,7 +36,7 @@ final class ThreadPrioritiesTest {
     LocalCluster cluster = testCluster.create(4, 2);
     LocalNode voter = cluster.addNodes(1, new NodeOptions(List.of(), BOTH_COMPILERS)).getFirst();
     cluster.waitUntilServing(List.of(voter), TestCluster.TIMEOUT);
-    waitForPriority(voter, "peer-log", new Priority(baseValue - 15, false));
+    waitForPriority(voter, "peer-log", new Priority(baseValue - 5, false));
     waitForPriority(voter, "C2 Compiler", new Priority(baseValue + 5, false));
 
     voter.sendSignal("STOP");
@@ -51,7 +51,7 @@ final class ThreadPrioritiesTest {
 
     voter.sendSignal("CONT");
     cluster.waitUntilServing(List.of(replica), TestCluster.TIMEOUT);
-    waitForPriority(replica, "peer-log", new Priority(baseValue - 15, false));
+    waitForPriority(replica, "peer-log", new Priority(baseValue - 5, false));
     assertThat(isCompilerIdle(replica)).isTrue();
 
     try (Connection connection = testCluster.connect(replica)) {

@@ -9,8 +9,11 @@ import java.util.List;
  * the statements of a node that has clients. See journal/thread-priorities.md.
  */
 enum ThreadRole {
-  /** The whole cluster waits for these threads. */
-  COMMIT(-15, -15, 6, "peer-log", "peer-commit", "consensus-log-w"),
+  /**
+   * The whole cluster waits for these threads. A higher priority only shrinks the batches on
+   * saturated processors. See journal/slow-host.md.
+   */
+  COMMIT(-5, -5, 6, "peer-log", "peer-commit", "consensus-log-w"),
 
   /** The commit threads stand still during a collection. */
   COLLECTOR(-10, -10, 6, "GC Thread", "VM Thread"),
