@@ -214,7 +214,6 @@ final class LeaderTerm {
       session.getCreditAccount().setReceivedBytes(requests.sentBytes());
       if (!requests.requests().isEmpty()) {
         pacing.addThinkTime(requests.thinkTimeMicros() * 1000);
-        session.addClientTimes(requests.thinkTimeMicros(), requests.waitTimeMicros());
       }
       requests.requests().forEach(request -> processor.processRequest(session, request));
       if (requests.isAcknowledgmentDue()) {
@@ -243,12 +242,11 @@ final class LeaderTerm {
       closeOpenSessions();
     }
     blockingNodeIds = LockService.findBlockingNodeIds(sessions.values());
-    pacing.setOriginCounts(
-        (int) sessions.values().stream().filter(OriginSession::isBusy).count(),
-        (int) sessions.values().stream().filter(OriginSession::hasBacklog).count());
+    pacing.setBusyOriginCount(
+        (int) sessions.values().stream().filter(OriginSession::isBusy).count());
+    int callIntervalMicros = (int) (pacing.getCallIntervalNanos() / 1000);
     for (OriginSession session : sessions.values()) {
-      session.setCallIntervalMicros(
-          (int) (pacing.getCallIntervalNanos(session.hasBacklog()) / 1000));
+      session.setCallIntervalMicros(callIntervalMicros);
       if (session.isExpired()
           || (blockingNodeIds.contains(session.getId().nodeId())
               && session.sendProbe() > MAX_UNANSWERED_PROBE_COUNT)) {

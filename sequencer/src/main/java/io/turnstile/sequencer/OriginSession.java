@@ -31,11 +31,6 @@ final class OriginSession {
   private static final int BUSY_REPLY_COUNT = 16;
   private static final long BUSY_PERIOD_NANOS = 125_000_000;
 
-  /** The clients of an origin with a backlog wait for longer than this many think times. */
-  private static final int MIN_WAIT_TO_THINK_TIME_RATIO = 2;
-
-  private static final int SMOOTHING_CALL_COUNT = 32;
-
   private final SessionId id;
   private final EventLoop eventLoop;
   private final Clock clock;
@@ -59,7 +54,6 @@ final class OriginSession {
   private long replyCount;
   private long periodStartNanos;
   private long busyUntilNanos;
-  private long excessWaitMicros;
   private int unansweredProbeCount;
   private boolean isFlushScheduled;
   private boolean isResponseDue;
@@ -193,17 +187,6 @@ final class OriginSession {
   /** Returns whether the origin has had many replies recently. A joiner has none. */
   boolean isBusy() {
     return clock.getMonotonicNanos() - busyUntilNanos < 0;
-  }
-
-  /** Records the mean times of the origin's clients, which each call reports. */
-  void addClientTimes(long thinkTimeMicros, long waitTimeMicros) {
-    long sampleMicros = waitTimeMicros - MIN_WAIT_TO_THINK_TIME_RATIO * thinkTimeMicros;
-    excessWaitMicros += (sampleMicros - excessWaitMicros) / SMOOTHING_CALL_COUNT;
-  }
-
-  /** Returns whether the origin is busy, and its clients' rate is bound by their waits. */
-  boolean hasBacklog() {
-    return excessWaitMicros > 0 && isBusy();
   }
 
   private void countReply() {

@@ -34,7 +34,6 @@ final class Pacing {
   private long commitLatencyNanos;
   private long thinkTimeNanos;
   private int busyOriginCount;
-  private int backloggedOriginCount;
 
   /** Records the time from a batch's proposal to its commit. */
   void addCommitLatency(long latencyNanos) {
@@ -48,10 +47,8 @@ final class Pacing {
     thinkTimeNanos += (sampleNanos - thinkTimeNanos) / SMOOTHING_SAMPLE_COUNT;
   }
 
-  /** {@code busyCount} includes {@code backloggedCount}. */
-  void setOriginCounts(int busyCount, int backloggedCount) {
-    busyOriginCount = busyCount;
-    backloggedOriginCount = backloggedCount;
+  void setBusyOriginCount(int count) {
+    busyOriginCount = count;
   }
 
   /** Returns the least time from a batch of {@code recordCount} records to the next. */
@@ -63,15 +60,10 @@ final class Pacing {
             / FULL_INTERVAL_RECORD_COUNT);
   }
 
-  /**
-   * Returns the least time between two calls of an origin that awaits replies. Only an origin with
-   * a backlog loses throughput by it, so those share {@link #CALLS_PER_BATCH} among themselves.
-   * That at most doubles the calls, and adds none at the cluster's peak. See journal/slow-host.md.
-   */
-  long getCallIntervalNanos(boolean hasBacklog) {
-    int originCount = hasBacklog ? backloggedOriginCount : busyOriginCount;
+  /** Returns the least time between two calls of an origin that awaits replies. */
+  long getCallIntervalNanos() {
     return Math.min(
-        getBatchIntervalNanos(FULL_INTERVAL_RECORD_COUNT) * originCount / CALLS_PER_BATCH,
+        getBatchIntervalNanos(FULL_INTERVAL_RECORD_COUNT) * busyOriginCount / CALLS_PER_BATCH,
         MAX_CALL_INTERVAL_NANOS);
   }
 

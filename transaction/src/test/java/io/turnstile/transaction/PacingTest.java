@@ -6,11 +6,10 @@ import io.turnstile.log.LogPosition;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
-/** Twelve busy origins in simulated time, on a network with hops of 0.15 ms by default. */
+/** Twelve busy origins in simulated time, on a network with hops of 0.15 ms. */
 final class PacingTest {
   private record Counts(int commitCount, int batchCount) {}
 
@@ -47,40 +46,13 @@ final class PacingTest {
     assertThat(paced.commitCount).isGreaterThan(unpaced.commitCount * 95 / 100);
   }
 
-  @Test
-  void originWithBacklogCommitsSoonerAmongOriginsWithThinkTime() {
-    assertThat(countBackloggedCommits(true))
-        .isGreaterThan(countBackloggedCommits(false) * 105 / 100);
-  }
-
-  /** Hops take 1.5 ms, and only the last origin's writers have almost no think time. */
-  private int countBackloggedCommits(boolean keepsHistory) {
-    var cluster = new TestCluster(1, 12, 1024, TransactionLimits.DEFAULT, 1L << 30, 1);
-    for (int writerIndex = 0; writerIndex < 384; writerIndex++) {
-      boolean isBacklogged = writerIndex % 12 == 11;
-      startWriter(
-          cluster,
-          writerIndex,
-          isBacklogged ? new Load(1, 2_000, keepsHistory) : new Load(1, 20_000, true));
-    }
-    LongAdder backloggedCommitCount = cluster.nodes.getLast().origin.getStatistics().commitCount;
-    cluster.simulation.runFor(Duration.ofMillis(600));
-    backloggedCommitCount.reset();
-    cluster.simulation.runFor(Duration.ofMillis(400));
-    return backloggedCommitCount.intValue();
-  }
-
-  private void startWriter(TestCluster cluster, int writerIndex, Load load) {
-    var history = ClientHistory.create(_ -> true);
-    Supplier<ClientHistory> histories =
-        load.keepsHistory ? () -> history : () -> ClientHistory.create(_ -> true);
-    commitRepeatedly(cluster, writerIndex, histories, load);
-  }
-
   private Counts runLoad(Load load) {
     var cluster = new TestCluster(1, 12, 1024, TransactionLimits.DEFAULT, 1L << 30, 0.1);
     for (int writerIndex = 0; writerIndex < load.writerCount; writerIndex++) {
-      startWriter(cluster, writerIndex, load);
+      var history = ClientHistory.create(_ -> true);
+      Supplier<ClientHistory> histories =
+          load.keepsHistory ? () -> history : () -> ClientHistory.create(_ -> true);
+      commitRepeatedly(cluster, writerIndex, histories, load);
     }
     cluster.simulation.runFor(Duration.ofMillis(400));
     commitCount = 0;

@@ -80,7 +80,6 @@ public final class CommitProtocol {
    * @param isAcknowledgmentDue whether the origin needs {@link Replies#receivedCallCount} at once
    * @param thinkTimeMicros the recent mean time between two waits of a client, or 0 if it is
    *     unknown
-   * @param waitTimeMicros the recent mean duration of those waits, or 0 if it is unknown
    */
   public record Requests(
       SessionId sessionId,
@@ -89,8 +88,7 @@ public final class CommitProtocol {
       CommitBytes sentBytes,
       boolean isAcknowledgmentDue,
       List<Request> requests,
-      long thinkTimeMicros,
-      long waitTimeMicros) {}
+      long thinkTimeMicros) {}
 
   /**
    * The state of consensus when a response was sent.

@@ -22,7 +22,6 @@ import io.turnstile.transaction.snapshot.Snapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -571,26 +570,17 @@ public final class OriginTransaction implements Transaction {
               return action.get();
             });
     if (!call.isDone()) {
-      call = measureClientTimes(call);
+      call = measureThinkTime(call);
     }
     lastCall = call;
     return call;
   }
 
-  private <T extends @Nullable Object> CompletableFuture<T> measureClientTimes(
+  private <T extends @Nullable Object> CompletableFuture<T> measureThinkTime(
       CompletableFuture<T> call) {
     ThinkTime thinkTime = attempt.history().thinkTime();
     OriginContext context = services.context();
-    long startNanos = context.getNowNanos();
-    OptionalLong thinkTimeNanos = thinkTime.measureUntil(startNanos);
-    thinkTimeNanos.ifPresent(services.client()::addThinkTime);
-    return call.whenComplete(
-        (_, _) -> {
-          long endNanos = context.getNowNanos();
-          thinkTime.startAt(endNanos);
-          if (thinkTimeNanos.isPresent()) {
-            services.client().addWaitTime(endNanos - startNanos);
-          }
-        });
+    thinkTime.measureUntil(context.getNowNanos()).ifPresent(services.client()::addThinkTime);
+    return call.whenComplete((_, _) -> thinkTime.startAt(context.getNowNanos()));
   }
 }

@@ -54,6 +54,11 @@ public final class CommitClient implements SessionClient.Listener {
 
   private static final long ANY_RECOVERY_COUNT = -1;
 
+  /** A few clients that were idle for long must not dominate the mean think time. */
+  private static final long MAX_THINK_TIME_MICROS = 40_000;
+
+  private static final int THINK_TIME_SAMPLE_COUNT = 32;
+
   /** A {@code CancelWait} or {@code Release} of the operation that has {@code outcome}. */
   private record Interruption(Operation operation, CompletableFuture<Outcome> outcome) {}
 
@@ -104,8 +109,8 @@ public final class CommitClient implements SessionClient.Listener {
 
   private volatile long lastResponseNanos;
 
-  private final MeanDuration thinkTime = new MeanDuration();
-  private final MeanDuration waitTime = new MeanDuration();
+  /** A moving average. Concurrent updates can get lost. */
+  private volatile long thinkTimeMicros;
 
   /** {@code recoveryCountListener} hears of each session before any of its outcomes is known. */
   public CommitClient(
@@ -186,12 +191,9 @@ public final class CommitClient implements SessionClient.Listener {
 
   /** Records the time between two waits of one client. */
   public void addThinkTime(long thinkTimeNanos) {
-    thinkTime.addSample(thinkTimeNanos);
-  }
-
-  /** Records the duration of one wait of a client, such as for a lock or for a commit. */
-  public void addWaitTime(long waitTimeNanos) {
-    waitTime.addSample(waitTimeNanos);
+    long sampleMicros = Math.min(thinkTimeNanos / 1000, MAX_THINK_TIME_MICROS);
+    long meanMicros = thinkTimeMicros;
+    thinkTimeMicros = meanMicros + (sampleMicros - meanMicros) / THINK_TIME_SAMPLE_COUNT;
   }
 
   /** Sends an operation that has no outcome. */
@@ -297,12 +299,7 @@ public final class CommitClient implements SessionClient.Listener {
 
   @Override
   public long getThinkTimeMicros() {
-    return thinkTime.getMicros();
-  }
-
-  @Override
-  public long getWaitTimeMicros() {
-    return waitTime.getMicros();
+    return thinkTimeMicros;
   }
 
   @Override

@@ -49,9 +49,6 @@ final class SessionClient {
     /** See {@link Requests#thinkTimeMicros}. */
     long getThinkTimeMicros();
 
-    /** See {@link Requests#waitTimeMicros}. */
-    long getWaitTimeMicros();
-
     /** Returns the size of all commits of this session. */
     CommitBytes getSentBytes();
 
@@ -175,8 +172,7 @@ final class SessionClient {
                 listener.getSentBytes(),
                 current.window.addCall(sequenceNumber, sizeBytes, clock.getMonotonicNanos()),
                 requests,
-                listener.getThinkTimeMicros(),
-                listener.getWaitTimeMicros()),
+                listener.getThinkTimeMicros()),
             CommitProtocol.SESSION_TIMEOUT),
         replies -> handleReplies(current, replies),
         failure -> abandonSession(current, String.valueOf(failure.getMessage())));
