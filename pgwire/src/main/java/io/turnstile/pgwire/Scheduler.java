@@ -30,6 +30,10 @@ import org.slf4j.LoggerFactory;
  * <p>Polling the sockets is one element of the queue, which returns to its tail. So one runner at a
  * time polls, and neither new input nor a resumed task can starve. Thread-safe. See
  * journal/statement-scheduler.md.
+ *
+ * <p>One read index resumes many statements at once, and a new request behind them would miss the
+ * next rounds of read indexes. So they have a second queue, and a runner alternates between the
+ * two. See journal/read-convoys.md.
  */
 final class Scheduler implements Executor, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Scheduler.class);
@@ -101,7 +105,11 @@ final class Scheduler implements Executor, AutoCloseable {
   private final int processorCount;
   private final Runnable pollTask = this::pollSockets;
   private final Queue<Runnable> queue = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> interleavedQueue = new ConcurrentLinkedQueue<>();
+
+  /** The tasks in both queues. */
   private final AtomicInteger queuedCount = new AtomicInteger();
+
   private final List<Slot> slots;
   private final Queue<Slot> freeSlots;
 
@@ -138,7 +146,7 @@ final class Scheduler implements Executor, AutoCloseable {
     this.processorCount = processorCount;
     slots = Stream.generate(Slot::new).limit((long) SLOTS_PER_PROCESSOR * processorCount).toList();
     freeSlots = new ConcurrentLinkedQueue<>(slots);
-    enqueueTask(pollTask);
+    enqueueTask(queue, pollTask);
   }
 
   /** Starts the watchdog, which starts the first runner. */
@@ -149,10 +157,14 @@ final class Scheduler implements Executor, AutoCloseable {
   /** Never blocks or starts a thread, so that a thread of the commit path can call it. */
   @Override
   public void execute(Runnable task) {
-    enqueueTask(task);
-    if (isPollerWaiting.get() && isPollerWaiting.getAndSet(false)) {
-      poller.wakeUp();
-    }
+    enqueueTask(queue, task);
+    wakeUpPoller();
+  }
+
+  /** Like {@link #execute}, for the tasks of a burst, which take only every second turn. */
+  void executeInterleaved(Runnable task) {
+    enqueueTask(interleavedQueue, task);
+    wakeUpPoller();
   }
 
   /** Lets the running tasks finish, and abandons the queued ones. */
@@ -164,27 +176,39 @@ final class Scheduler implements Executor, AutoCloseable {
     LockSupport.unpark(watchdog);
   }
 
-  private void enqueueTask(Runnable task) {
+  private void enqueueTask(Queue<Runnable> targetQueue, Runnable task) {
     queuedCount.incrementAndGet();
-    queue.add(task);
+    targetQueue.add(task);
+  }
+
+  private @Nullable Runnable dequeueTask(boolean isInterleavedTurn) {
+    Runnable task = (isInterleavedTurn ? interleavedQueue : queue).poll();
+    return task != null ? task : (isInterleavedTurn ? queue : interleavedQueue).poll();
+  }
+
+  private void wakeUpPoller() {
+    if (isPollerWaiting.get() && isPollerWaiting.getAndSet(false)) {
+      poller.wakeUp();
+    }
   }
 
   private void pollSockets() {
     try {
       isPollerWaiting.set(true);
-      poller.poll(queue.isEmpty(), () -> isPollerWaiting.set(false));
+      poller.poll(queue.isEmpty() && interleavedQueue.isEmpty(), () -> isPollerWaiting.set(false));
     } finally {
       isPollerWaiting.set(false);
-      enqueueTask(pollTask);
+      enqueueTask(queue, pollTask);
     }
   }
 
-  /** The queue is empty only while another runner polls, so this one can then leave. */
+  /** The queues are empty only while another runner polls, so this one can then leave. */
   private void runTasks(Slot firstSlot) {
     var thread = (RunnerThread) Thread.currentThread();
     Slot slot = firstSlot;
+    boolean isInterleavedTurn = true;
     while (slot != null && !isClosed) {
-      Runnable task = queue.poll();
+      Runnable task = dequeueTask(isInterleavedTurn);
       if (task == null) {
         releaseSlot(slot);
         var _ = ensureRunner();
@@ -193,8 +217,11 @@ final class Scheduler implements Executor, AutoCloseable {
       int remainingCount = queuedCount.decrementAndGet();
       if (task.equals(pollTask)) {
         task.run();
+        // The input that the poll has found takes the poll's turn.
+        isInterleavedTurn = pollTask.equals(queue.peek());
         continue;
       }
+      isInterleavedTurn = !isInterleavedTurn;
       startRunnerIfQueueIsLong(remainingCount);
       slot = runTask(task, thread, slot);
     }

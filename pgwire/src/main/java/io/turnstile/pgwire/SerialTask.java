@@ -26,8 +26,13 @@ final class SerialTask {
   }
 
   void wakeUp() {
+    wakeUpOn(executor);
+  }
+
+  /** Uses {@code idleExecutor} if the action is neither running nor queued. */
+  void wakeUpOn(Executor idleExecutor) {
     if (state.getAndSet(State.WOKEN) == State.IDLE) {
-      executor.execute(run);
+      idleExecutor.execute(run);
     }
   }
 

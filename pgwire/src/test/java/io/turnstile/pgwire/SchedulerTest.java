@@ -13,6 +13,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -76,6 +77,25 @@ final class SchedulerTest {
       client.write(ByteBuffer.allocate(1));
       assertThat(isReadable.get(30, TimeUnit.SECONDS)).isTrue();
     }
+  }
+
+  @Test
+  void interleavesABurstWithLaterTasks() throws Exception {
+    scheduler.close();
+    // A single thread, so that the order of the runs is the order of the dequeues.
+    scheduler = new Scheduler(new SocketPoller(), "sql-", 1, 1);
+    var order = new CopyOnWriteArrayList<String>();
+    for (int i = 0; i < 3; i++) {
+      scheduler.executeInterleaved(() -> order.add("burst"));
+    }
+    for (int i = 0; i < 3; i++) {
+      scheduler.execute(() -> order.add("later"));
+    }
+
+    scheduler.start();
+
+    waitUntil("all tasks have run", () -> order.size() == 6);
+    assertThat(order).containsExactly("burst", "later", "burst", "later", "burst", "later");
   }
 
   /** Each run wakes itself from another task, so one lost wake-up stops its chain. */
