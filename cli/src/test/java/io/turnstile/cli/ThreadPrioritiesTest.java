@@ -29,10 +29,7 @@ final class ThreadPrioritiesTest {
 
   @Test
   void replicaYieldsToStatementsUntilItHasClients() throws Exception {
-    int baseValue = readNiceValue("nice");
-    assumeTrue(
-        baseValue <= 10 && readNiceValue("nice -n -15 nice 2>/dev/null") == baseValue - 15,
-        "needs the right to raise a priority");
+    int baseValue = readBaseNiceValue();
     LocalCluster cluster = testCluster.create(4, 2);
     LocalNode voter = cluster.addNodes(1, new NodeOptions(List.of(), BOTH_COMPILERS)).getFirst();
     cluster.waitUntilServing(List.of(voter), TestCluster.TIMEOUT);
@@ -40,8 +37,7 @@ final class ThreadPrioritiesTest {
     waitForPriority(voter, "C2 Compiler", new Priority(baseValue + 5, false));
 
     voter.sendSignal("STOP");
-    LocalNode replica =
-        cluster.addNodes(1, new NodeOptions(List.of("--never-vote"), BOTH_COMPILERS)).getFirst();
+    LocalNode replica = cluster.addNodes(1, createReplicaOptions(0)).getFirst();
     waitUntil("the joiner's compiler is idle", () -> isCompilerIdle(replica));
     waitUntil(
         "every thread of the joiner ranks below statements",
@@ -66,6 +62,43 @@ final class ThreadPrioritiesTest {
           });
     }
     waitForPriority(replica, "C2 Compiler", new Priority(baseValue + 5, false));
+  }
+
+  @Test
+  void statementsOfANewReplicaOutrankItsCompaction() throws Exception {
+    int baseValue = readBaseNiceValue();
+    LocalCluster cluster = testCluster.create(4, 2);
+    cluster.waitUntilServing(cluster.addNodes(1, NodeOptions.NONE), TestCluster.TIMEOUT);
+    LocalNode replica = cluster.addNodes(1, createReplicaOptions(3600)).getFirst();
+    cluster.waitUntilServing(List.of(replica), TestCluster.TIMEOUT);
+
+    try (Connection connection = testCluster.connect(replica)) {
+      Queries.execute(connection, "CREATE TABLE seat (id int PRIMARY KEY)");
+      waitUntil(
+          "clients raise the priority of statements, and lower that of compaction",
+          () -> {
+            for (int index = 0; index < 50; index++) {
+              Queries.execute(connection, "SELECT * FROM seat");
+            }
+            return listPriorities(replica, "sql-").contains(new Priority(baseValue - 5, false))
+                && listPriorities(replica, "rocksdb:low").stream().anyMatch(Priority::isIdle);
+          });
+    }
+    assertThat(listPriorities(replica, "rocksdb:high")).isNotEmpty().noneMatch(Priority::isIdle);
+  }
+
+  private static NodeOptions createReplicaOptions(int warmingSeconds) {
+    List<String> javaOptions = new ArrayList<>(BOTH_COMPILERS);
+    javaOptions.add("-Dturnstile.warmingSeconds=" + warmingSeconds);
+    return new NodeOptions(List.of("--never-vote"), javaOptions);
+  }
+
+  private static int readBaseNiceValue() throws Exception {
+    int baseValue = readNiceValue("nice");
+    assumeTrue(
+        baseValue <= 10 && readNiceValue("nice -n -15 nice 2>/dev/null") == baseValue - 15,
+        "needs the right to raise a priority");
+    return baseValue;
   }
 
   private static int readNiceValue(String command) throws Exception {

@@ -66,6 +66,11 @@ public final class Node {
 
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The compaction that has waited for the end of a copy takes about this long. Tests set it. */
+  private static final Duration WARMING_DURATION =
+      Duration.ofSeconds(Long.getLong("turnstile.warmingSeconds", 30));
+
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
   /**
@@ -84,6 +89,7 @@ public final class Node {
   private final SharingService sharing;
   private final WriteStatistics writeStatistics;
 
+  private volatile long lastJoiningNanos = System.nanoTime();
   private final WarmUpGate warmUpGate = new WarmUpGate(this::sampleWarmUpState, System::nanoTime);
   private final MemoryPlan.ClientBudgets budgets;
   private final int maxSqlConnectionCount;
@@ -260,9 +266,15 @@ public final class Node {
       return ThreadRole.Duty.ACTIVE;
     }
     if (core.getLifecycle().getStatus().state() != JoinStatus.State.SERVING) {
+      lastJoiningNanos = System.nanoTime();
       return ThreadRole.Duty.JOINING;
     }
-    return hasHadClients ? ThreadRole.Duty.ACTIVE : ThreadRole.Duty.STANDBY;
+    if (!hasHadClients) {
+      return ThreadRole.Duty.STANDBY;
+    }
+    return System.nanoTime() - lastJoiningNanos < WARMING_DURATION.toNanos()
+        ? ThreadRole.Duty.WARMING
+        : ThreadRole.Duty.ACTIVE;
   }
 
   private WarmUpGate.Sample sampleWarmUpState() {

@@ -92,8 +92,10 @@ final class ThreadPriorities {
       ThreadRole role =
           ThreadRole.findByThreadName(Files.readString(threadDirectory.resolve("comm")));
       int increment = role.getNiceIncrement(duty);
-      // Only a compiler thread can have the idle policy, because it inherits that from another.
-      if (role == ThreadRole.OPTIMIZING_COMPILER || role == ThreadRole.BASELINE_COMPILER) {
+      // C1 can inherit the idle policy from C2. Other threads keep the operator's policy.
+      if (role == ThreadRole.OPTIMIZING_COMPILER
+          || role == ThreadRole.BASELINE_COMPILER
+          || role == ThreadRole.COMPACTION) {
         SystemCalls.trySetIdlePolicy(threadId, increment == ThreadRole.IDLE);
       }
       if (increment != ThreadRole.IDLE) {

@@ -24,6 +24,12 @@ enum ThreadRole {
   /** Below the priority of statements, compaction falls behind on a saturated node. */
   MAINTENANCE(5, 12, 12, "ForkJoinPool-", "store-f", "store-delete", "shard-", "rocksdb:"),
 
+  /** As {@link #MAINTENANCE}, but no write waits for it within seconds. */
+  COMPACTION(5, 12, 12, "rocksdb:low", "rocksdb:bottom"),
+
+  /** Strict reads wait for these threads. */
+  APPLY(0, 0, 8, "store"),
+
   /** Must not wait behind a new replica's statements, which are interpreted until it has run. */
   BASELINE_COMPILER(-5, 5, 8, "C1 Compiler"),
 
@@ -46,6 +52,12 @@ enum ThreadRole {
   enum Duty {
     /** It has clients, or votes. */
     ACTIVE,
+    /**
+     * It has clients, does not vote and has only just begun to serve. Its statements are slowest
+     * then, and compete with the work that waited for the end of the copy. See
+     * journal/read-convoys.md.
+     */
+    WARMING,
     /** It has joined, and can relay the log to an active node. */
     STANDBY,
     /** It neither serves nor votes, so only other joiners wait for it. */
@@ -89,8 +101,19 @@ enum ThreadRole {
   int getNiceIncrement(Duty duty) {
     return switch (duty) {
       case ACTIVE -> activeIncrement;
+      case WARMING -> getWarmingIncrement();
       case STANDBY -> standbyIncrement;
       case JOINING -> joiningIncrement;
+    };
+  }
+
+  private int getWarmingIncrement() {
+    return switch (this) {
+      case APPLY -> -10;
+      case STATEMENT -> -5;
+      case COMPACTION, OPTIMIZING_COMPILER -> IDLE;
+      case COMMIT, COLLECTOR, COPY, MAINTENANCE, BASELINE_COMPILER, BACKGROUND, WARM_UP, OTHER ->
+          activeIncrement;
     };
   }
 }
