@@ -116,6 +116,26 @@ final class ReadIndexTreeTest {
     assertThat(getMillis(snapshotLatenciesNanos, 0.5)).isLessThan(2.5 * ROUND_TRIP_MILLIS);
   }
 
+  /** While its own fsync is the slowest, the sequencer does not reply early. */
+  @Test
+  void briefPauseOfEarlyRepliesRelaysNoRound() {
+    startCluster(24, ReadIndexRouting.DEFAULT_DIRECT_ROUND_BUDGET);
+    cluster
+        .getNodes()
+        .forEach(node -> node.getProcess().setWorkerDelay(() -> Duration.ofNanos(300_000)));
+    runSale(cluster.getNodes(), 4, Duration.ofMillis(200));
+    long parentCallCount = sumStatistic(OriginStatistics::getParentCallCount);
+    long followerPollCount = sumStatistic(OriginStatistics::getFollowerPollCount);
+
+    cluster.findLeader().orElseThrow().getProcess().setWorkerDelay(() -> Duration.ofMillis(5));
+    runSale(cluster.getNodes(), 4, Duration.ofMillis(200));
+
+    assertThat(sumStatistic(OriginStatistics::getFollowerPollCount) - followerPollCount)
+        .isLessThan(followerPollCount);
+    assertThat(sumStatistic(OriginStatistics::getParentCallCount)).isEqualTo(parentCallCount);
+    assertThat(staleIndexCount).isZero();
+  }
+
   /** With two of four followers paused, no majority answers without the sequencer. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})

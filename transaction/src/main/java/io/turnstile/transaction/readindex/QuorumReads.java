@@ -36,6 +36,9 @@ final class QuorumReads {
   /** A poll during a stall of the leader is no measure of when a follower is late. */
   private static final long MAX_HEDGE_DELAY_NANOS = 100_000_000;
 
+  /** Bridges the short backoffs and pauses of early replies that a stalled voter causes. */
+  private static final long FOLLOWER_MODE_NANOS = 1_000_000_000;
+
   private final class Poll {
     private final long term;
     private final List<Member> voters;
@@ -176,6 +179,7 @@ final class QuorumReads {
         position = Math.max(position, logReport.syncedPosition());
       }
       selector.recordFollowerPollSuccess();
+      followerModeEndNanos = context.getNowNanos() + FOLLOWER_MODE_NANOS;
       context.statistics().followerPollCount.increment();
       finish(Optional.of(new ReadIndex(term, position, /* isCommitted= */ false)));
     }
@@ -212,10 +216,13 @@ final class QuorumReads {
   /** When an omitted leader is asked: twice the duration of the last poll that began with it. */
   private long hedgeDelayNanos;
 
+  private long followerModeEndNanos;
+
   QuorumReads(OriginContext context, int nodeId) {
     this.context = context;
     this.nodeId = nodeId;
     selector = new VoterSelector(nodeId);
+    followerModeEndNanos = context.getNowNanos();
   }
 
   /**
@@ -232,9 +239,9 @@ final class QuorumReads {
     poll.resolveReadIndex();
   }
 
-  /** See {@link VoterSelector#prefersFollowers}. */
+  /** Returns whether polls omit the sequencer, or one has within the last second. */
   boolean prefersFollowers() {
-    return selector.prefersFollowers();
+    return selector.prefersFollowers() || followerModeEndNanos - context.getNowNanos() > 0;
   }
 
   private static boolean isMajority(Collection<Integer> nodeIds, List<Integer> voterNodeIds) {
