@@ -47,4 +47,6 @@ They are relative to the process's.
 | Scrubbing; warm-up | 12; 16 | 16 | 16 |
 | Others | 0 | 0 | 8 |
 
-That needs the right to raise a priority, which the shipped systemd unit gives. Without it, the first column always applies, and no value is below 0.
+For its first 30 s of serving, a replica with clients has [other values](read-convoys.md).
+
+All this needs the right to raise a priority, which the shipped systemd unit gives. Without it, the first column always applies, and no value is below 0.
