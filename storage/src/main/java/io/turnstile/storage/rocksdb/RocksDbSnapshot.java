@@ -27,6 +27,7 @@ final class RocksDbSnapshot implements ShardEngine.Snapshot {
       NativeGuard guard,
       Set<RocksDbIterator> openIterators,
       CacheAdmission admission,
+      CacheMissBackoff missBackoff,
       ReadAheadIterator.Resources readAhead) {}
 
   private final Resources resources;
@@ -54,13 +55,16 @@ final class RocksDbSnapshot implements ShardEngine.Snapshot {
         .guard()
         .<byte @Nullable []>call(
             () -> {
-              if (BlockingHook.isThreadShared()) {
+              if (resources.missBackoff().startRead(key)) {
                 try {
-                  return readValue(handle, cacheOnlyOptions, key);
+                  byte[] value = readValue(handle, cacheOnlyOptions, key);
+                  resources.missBackoff().recordHit(key);
+                  return value;
                 } catch (RocksDBException e) {
                   if (!RocksDbFailures.isCacheMiss(e)) {
                     throw e;
                   }
+                  resources.missBackoff().recordMiss(key);
                   BlockingHook.prepareToBlock();
                 }
               }
