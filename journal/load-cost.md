@@ -49,3 +49,17 @@ of which none is over 8%. Equal speed needs a load that does not pass each row t
 
 A migration's copy checks no foreign key, so it gains only the filter. Before these changes, one run at a load average of about 40 took 6.9 s and 34 processor seconds for 587 MB, against 6.8 and 8 for `pg_dump | psql`.
 It is thus equal only with about six free cores. On saturated cores it took twice as long.
+
+## Two sizes
+
+`workload init --load-connections 16` at `5b5b282c`, once each, into one node with `--memory 4GiB` on 16 cores, without TLS. Another load ran on the other 16 cores and the same disk. Written bytes are the kernel's `write_bytes`, 6 s after the load.
+
+| Mix | Logical GB | Seconds | The node's CPU seconds for a GB | Written for a logical byte |
+|---|---|---|---|---|
+| `sale` | 0.89 | 7.6 | 68 | 0.89 |
+| | 8.6 | 52 | 50 | 1.05 |
+| `shop` | 0.89 | 9.2 | 103 | 1.06 |
+| | 8.6 | 103 | 131 | 1.60 |
+
+`sale` is linear. In `shop` a GB costs 27% more CPU time at ten times the size. On a busy machine, the growth was in the statement threads and in compaction; the likely cause is that its two random indexes gain a level, which each key check searches and compaction rewrites.
+Nothing was changed. [Staged loads](staged-load-bytes.md) write far more.

@@ -97,7 +97,6 @@ final class RocksDbSettings implements AutoCloseable {
   private final BloomFilter filter = new BloomFilter(10);
 
   private final CacheAdmission admission;
-  private final CacheMissBackoff missBackoff = new CacheMissBackoff();
   private final CompactionPacer pacer;
   private final OpenFileBudget openFiles;
   private final FilterBudget filterBudget;
@@ -240,10 +239,6 @@ final class RocksDbSettings implements AutoCloseable {
 
   CacheAdmission getCacheAdmission() {
     return admission;
-  }
-
-  CacheMissBackoff getMissBackoff() {
-    return missBackoff;
   }
 
   CompactionPacer getPacer() {

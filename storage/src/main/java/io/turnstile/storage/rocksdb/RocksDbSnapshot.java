@@ -27,7 +27,6 @@ final class RocksDbSnapshot implements ShardEngine.Snapshot {
       NativeGuard guard,
       Set<RocksDbIterator> openIterators,
       CacheAdmission admission,
-      CacheMissBackoff missBackoff,
       ReadAheadIterator.Resources readAhead) {}
 
   private final Resources resources;
@@ -55,16 +54,13 @@ final class RocksDbSnapshot implements ShardEngine.Snapshot {
         .guard()
         .<byte @Nullable []>call(
             () -> {
-              if (resources.missBackoff().startRead(key)) {
+              if (BlockingHook.isThreadShared()) {
                 try {
-                  byte[] value = readValue(handle, cacheOnlyOptions, key);
-                  resources.missBackoff().recordHit(key);
-                  return value;
+                  return readValue(handle, cacheOnlyOptions, key);
                 } catch (RocksDBException e) {
                   if (!RocksDbFailures.isCacheMiss(e)) {
                     throw e;
                   }
-                  resources.missBackoff().recordMiss(key);
                   BlockingHook.prepareToBlock();
                 }
               }

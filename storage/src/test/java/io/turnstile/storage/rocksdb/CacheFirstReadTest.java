@@ -93,34 +93,6 @@ final class CacheFirstReadTest {
   }
 
   @Test
-  void skipsMostCacheOnlyLookupsOfAnUncachedRelationUntilOneHits() throws Exception {
-    var backoff = new CacheMissBackoff();
-    byte[] uncachedKey = ColumnFamilyTest.createKey(20, 1);
-    byte[] otherKey = ColumnFamilyTest.createKey(21, 1);
-    int lookupCount = 300;
-    int attemptCount = 0;
-    for (int index = 0; index < lookupCount; index++) {
-      if (runOnSharedThread(() -> backoff.startRead(uncachedKey))) {
-        attemptCount++;
-        backoff.recordMiss(uncachedKey);
-      }
-      assertThat(runOnSharedThread(() -> backoff.startRead(otherKey))).isTrue();
-    }
-    assertThat(attemptCount).isBetween(4, 10);
-    assertThat(handoffCount).isEqualTo(lookupCount - attemptCount);
-
-    handoffCount = 0;
-    for (int index = 0; index < lookupCount; index++) {
-      if (runOnSharedThread(() -> backoff.startRead(uncachedKey))) {
-        backoff.recordHit(uncachedKey);
-      }
-    }
-    assertThat(handoffCount).isLessThan(64);
-    backoff.recordMiss(uncachedKey);
-    assertThat(runOnSharedThread(() -> backoff.startRead(uncachedKey))).isTrue();
-  }
-
-  @Test
   void scansContinueAfterAMiss() throws Exception {
     checkReads(
         snapshot -> {
