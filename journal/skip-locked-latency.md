@@ -16,7 +16,8 @@ Temporary counters showed two other causes.
 ## Changes
 
 1. **A row is locked until a client can see its write commit,** as in PostgreSQL. The sequencer releases locks when it appends a commit. It now reports a candidate as locked if its last write follows
-   the read index, which includes early replies. The grant then waits for no uncommitted write.
+   the read index, which includes early replies. The grant then waits for no uncommitted write. **Removed:** it [hid rows that the node itself was moving](bugs/skip-locked-skipped-moved-rows.md).
+   Commit `78ff3935` has it.
 2. **A write whose results await validation scans the node's own snapshot,** without a read index. Since the whole result is validated, the snapshot's age decides only how often it conflicts. Three cases keep
    the read index. An error can come from a stale candidate, so the statement runs again on a strict snapshot. Advisory locks would outlast a stale run. And a sequencer of 0.4.0 reports changed
    rows as locked, so this waits for `finalize`.
@@ -47,5 +48,5 @@ These were each added to 1 and 2, and not kept. The first variant of a run was t
 Two options were rejected by reasoning. Exempting a row that is only written during the statement, or one that an uncommitted write makes match, admits write skews that PostgreSQL aborts.
 Forwarding the changed rows' values would save the refresh, which took only 0.5 ms.
 
-**Tests.** `LockingTest.candidateIsLockedUntilItsWriteCommits` and `candidateIsNotLockedAfterAnEarlyReplyToItsWrite`, `SkipLockedLaggingNodeTest`, `NewRowReadTest`, and
+**Tests.** `LockingTest.candidateIsNotLockedAfterAnEarlyReplyToItsWrite`, `SkipLockedLaggingNodeTest`, `NewRowReadTest`, and
 `SkipLockedIsolationTest.newRowBetweenTwoSkippedRowsConflicts`.

@@ -18,6 +18,8 @@ a kill and an upgrade from 0.4.0, and the stop's half a rollback to it.
 | `observe layer4 on-error mark-down` | A draining node refuses connections too, and would lose its sessions. |
 | Let early logins wait until the node serves | A driver with several hosts would wait instead of trying the next. |
 
+**Not covered.** A killed node that returns as quickly on an empty disk, as a tester (a model) showed. It is a joiner, and those promise `57P03`.
+
 **Cost.** A stop behind a load balancer takes at least 2 s. A node serves no later.
 
 **Test.** `LoadBalancerTest.quickRestartRefusesNoLogin`. The window is part of one check interval, so without the fix it failed in 3 of 4 runs

@@ -37,7 +37,6 @@ final class LockService {
 
   private final int maxLockCount;
   private final GroupCommit groupCommit;
-  private final CommitReplier replier;
   private final ConflictChecker checker;
   private final SequencerStatistics statistics;
   private final LockTable lockTable = new LockTable();
@@ -45,13 +44,11 @@ final class LockService {
 
   LockService(
       GroupCommit groupCommit,
-      CommitReplier replier,
       ConflictChecker checker,
       SequencerStatistics statistics,
       int maxLockCount) {
     this.maxLockCount = maxLockCount;
     this.groupCommit = groupCommit;
-    this.replier = replier;
     this.checker = checker;
     this.statistics = statistics;
   }
@@ -256,16 +253,11 @@ final class LockService {
     List<Integer> indexes = new ArrayList<>();
     List<Integer> changedIndexes = new ArrayList<>();
     long position = lock.snapshotPosition();
-    long lastVisiblePosition = Math.max(position, replier.getReadIndex());
     for (int i = 0; i < candidates.length && indexes.size() < lock.count(); i++) {
       if (lockTable.isLockedByOther(candidates[i], state.lockOwner)) {
         continue;
       }
       long writePosition = checker.findLastWrite(candidates[i], lock.snapshotPosition());
-      if (writePosition > lastVisiblePosition) {
-        // No client can have seen that write commit, so its transaction still has the row locked.
-        continue;
-      }
       position = Math.max(position, writePosition);
       if (writePosition == lock.snapshotPosition()) {
         lockTable.tryAcquire(state.lockOwner, candidates[i], LockKind.EXPLICIT);

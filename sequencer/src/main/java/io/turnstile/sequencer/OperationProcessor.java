@@ -25,8 +25,7 @@ final class OperationProcessor {
       SequencerStatistics statistics) {
     this.groupCommit = groupCommit;
     this.replier = replier;
-    locks =
-        new LockService(groupCommit, replier, checker, statistics, configuration.maxLockCount());
+    locks = new LockService(groupCommit, checker, statistics, configuration.maxLockCount());
     commits =
         new CommitProcessor(
             groupCommit,

@@ -128,19 +128,16 @@ final class LockingTest {
         .isEqualTo(new Transaction.Selection(List.of(2, 3, 4), List.of(1)));
   }
 
+  /** The move of a staged row is such a write, and no client has that row locked. */
   @Test
-  void candidateIsLockedUntilItsWriteCommits() {
+  void candidateWithAnUncommittedInternalWriteIsChangedAndNotLocked() {
     Transaction buyer = cluster.beginStrict(1);
-    CompletableFuture<LogPosition> write = startSlowWrite();
-    PinnedView view = buyer.pinSnapshot();
-    List<byte[]> candidates = List.of(FIRST_KEY, SECOND_KEY);
-
-    assertThat(simulation.await(view.lockAvailable(candidates, 1)))
-        .isEqualTo(new Transaction.Selection(List.of(1), List.of()));
+    Transaction writer = cluster.beginStrict(2);
+    writer.ignoreAllLocks();
+    CompletableFuture<LogPosition> write = startSlowWrite(writer);
     assertThat(write).isNotDone();
 
-    simulation.await(write);
-    assertThat(simulation.await(view.lockAvailable(candidates, 1)))
+    assertThat(simulation.await(buyer.lockAvailable(List.of(FIRST_KEY, SECOND_KEY), 1)))
         .isEqualTo(new Transaction.Selection(List.of(1), List.of(0)));
   }
 
@@ -149,7 +146,7 @@ final class LockingTest {
   void candidateIsNotLockedAfterAnEarlyReplyToItsWrite() {
     Transaction buyer = cluster.beginStrict(1);
     cluster.isQuorumStalled = true;
-    var _ = startSlowWrite();
+    var _ = startSlowWrite(cluster.beginStrict(2));
 
     CompletableFuture<?> selection = buyer.lockAvailable(List.of(FIRST_KEY), 1);
 
@@ -157,8 +154,7 @@ final class LockingTest {
     assertThat(selection).isNotDone();
   }
 
-  private CompletableFuture<LogPosition> startSlowWrite() {
-    Transaction writer = cluster.beginStrict(2);
+  private CompletableFuture<LogPosition> startSlowWrite(Transaction writer) {
     writer.put(FIRST_KEY, encodeValue(1));
     cluster.fsyncMicros = 500_000;
     CompletableFuture<LogPosition> commit = writer.commit();

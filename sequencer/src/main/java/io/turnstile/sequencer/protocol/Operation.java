@@ -83,7 +83,7 @@ public sealed interface Operation {
 
   /**
    * Locks the first {@code count} candidates that are free and have no known write after the
-   * snapshot. A written key is not free until a client can see the write's commit.
+   * snapshot.
    *
    * @param relations as in {@link Lock}
    */
