@@ -34,7 +34,7 @@ The first and the fifth row are remainders. The trace counted reads, so the tota
 | Cause | Change |
 |---|---|
 | 1 | **Statements that a snapshot resumes have their own queue,** and a runner alternates between the two. It polls the sockets after each such statement |
-| 2 | **For 30 s after it begins to serve,** a replica with clients runs statements at nice -5 and apply at -10, and compaction and C2 under `SCHED_IDLE`. That needs the right to raise a priority |
+| 2 | **For 30 s after it begins to serve,** a replica with clients runs statements at nice -5, apply at -10 and the commit path at -15, and compaction and C2 under `SCHED_IDLE`. That needs the right to raise a priority |
 | 3 | **The followers' budget lasts for a second** after their last poll |
 | 4 | **A replica leaves a late parent** again. The [removed rule](relay-tree.md#a-parent-that-keeps-up-but-is-late) now has its own penalties, which a search after a failure ignores, and so does a replica on the sequencer |
 
@@ -77,6 +77,7 @@ One run of these changes and the rounds of eight, a quarter of an hour after the
 - Twenty closed-loop replicas served 81,000 reads a second with a p99 of 40 ms, against 64,000 and 76 ms. That earlier run had the late follower, and most of its seconds had the first change.
 - No round was relayed.
 - **Leaving a late parent gained nothing in this run,** whose slowest follower was only 3 ms late, below the rule's threshold. Replicas moved up to seven times in a minute. It stays for the fourth cause, on the simulator's evidence.
+  Three simulated scenarios did not reproduce the old rule's moves to the sequencer, so no test covers the separate penalties.
 
 
 ## Tried and dropped

@@ -271,20 +271,6 @@ class RelayTailSimulationTest {
     assertThat(nodes.getFirst().tail.getStatistics().sentBytes()).isZero();
   }
 
-  @Test
-  void replicasOfADeadParentPreferLateFollowersToTheSequencer() {
-    startNodes(1, 16, 0);
-    links.setLatencyRange(1, 2);
-    List<Node> followers = nodes.subList(1, VOTER_COUNT);
-    followers.forEach(node -> node.commitDelay = Duration.ofMillis(40));
-    commitFor(60, 20, 400);
-
-    followers.getFirst().process.setPaused(true);
-    commitFor(3, 20, 400);
-
-    assertThat(nodes.getFirst().tail.getStatistics().sentBytes()).isZero();
-  }
-
   @ParameterizedTest
   @ValueSource(doubles = {0.5, 3, 20})
   void jitterMovesNoReplica(double maxLatencyMillis) {
