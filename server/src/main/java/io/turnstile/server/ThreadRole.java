@@ -109,10 +109,11 @@ enum ThreadRole {
 
   private int getWarmingIncrement() {
     return switch (this) {
+      case COMMIT -> -15;
       case APPLY -> -10;
       case STATEMENT -> -5;
       case COMPACTION, OPTIMIZING_COMPILER -> IDLE;
-      case COMMIT, COLLECTOR, COPY, MAINTENANCE, BASELINE_COMPILER, BACKGROUND, WARM_UP, OTHER ->
+      case COLLECTOR, COPY, MAINTENANCE, BASELINE_COMPILER, BACKGROUND, WARM_UP, OTHER ->
           activeIncrement;
     };
   }
