@@ -76,7 +76,7 @@ One run of these changes and the rounds of eight, a quarter of an hour after the
 - **The target is missed: 5 of twenty reached their capacity,** against 3 in the account's run. The others' deficit fell from about 30% to about 10%.
 - Twenty closed-loop replicas served 81,000 reads a second with a p99 of 40 ms, against 64,000 and 76 ms. That earlier run had the late follower, and most of its seconds had the first change.
 - No round was relayed.
-- **Leaving a late parent gained nothing in this run,** whose slowest follower was only 3 ms late, below the rule's threshold. Replicas moved up to seven times in a minute. It stays for the fourth cause, on the simulator's evidence.
+- **Leaving a late parent gained nothing in this run,** whose slowest follower was only 3 ms late, below the rule's threshold. Replicas moved up to seven times in a minute. So it is removed again: only the simulator shows a gain. Commit `f6e117cc` has it, for a run with a very late follower.
   Three simulated scenarios did not reproduce the old rule's moves to the sequencer, so no test covers the separate penalties.
 
 

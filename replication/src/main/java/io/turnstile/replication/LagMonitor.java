@@ -3,11 +3,11 @@ package io.turnstile.replication;
 import io.turnstile.log.LogPosition;
 import io.turnstile.log.Member;
 import io.turnstile.log.Membership;
-import io.turnstile.runtime.Clock;
+import io.turnstile.runtime.EventLoop;
+import io.turnstile.transport.Network;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
 
 /**
  * Finds out which position this node should have reached by now. An upstream node cannot report its
@@ -24,21 +24,20 @@ final class LagMonitor {
    */
   private static final int MEMBERS_PER_INTERVAL_TICK = 25;
 
-  private final TailContext context;
+  private final Network network;
+  private final EventLoop eventLoop;
+  private final BatchAppender appender;
   private final int nodeId;
-
-  /** Receives the end of a voter's log, and the probe's round trip in nanoseconds. */
-  private final ObjLongConsumer<LogPosition> onVoterEnd;
-
   private final Deque<LogPosition> knownPositions = new ArrayDeque<>();
   private LogPosition duePosition = LogPosition.ZERO;
   private int remainingTickCount;
   private long probeCount;
 
-  LagMonitor(TailContext context, int nodeId, ObjLongConsumer<LogPosition> onVoterEnd) {
-    this.context = context;
+  LagMonitor(Network network, EventLoop eventLoop, BatchAppender appender, int nodeId) {
+    this.network = network;
+    this.eventLoop = eventLoop;
+    this.appender = appender;
     this.nodeId = nodeId;
-    this.onVoterEnd = onVoterEnd;
   }
 
   LogPosition getDuePosition() {
@@ -46,7 +45,7 @@ final class LagMonitor {
   }
 
   void runTick(Membership membership) {
-    knownPositions.add(context.appender().getKnownCommittedPosition());
+    knownPositions.add(appender.getKnownCommittedPosition());
     if (knownPositions.size() >= DUE_TICK_COUNT) {
       duePosition = knownPositions.remove();
     }
@@ -60,28 +59,17 @@ final class LagMonitor {
             .filter(member -> member.isVoter() && member.isLive() && member.nodeId() != nodeId)
             .toList();
     if (!voters.isEmpty()) {
-      probeVoter(voters.get(Math.floorMod(nodeId + probeCount++, voters.size())));
+      eventLoop.onCompletion(
+          TailProtocol.sendProbe(
+              network, voters.get(Math.floorMod(nodeId + probeCount++, voters.size()))),
+          status ->
+              status
+                  .bounds()
+                  .ifPresent(
+                      bounds ->
+                          appender.raiseKnownCommittedPosition(
+                              bounds.end().position(), status.recoveryCount())),
+          _ -> remainingTickCount = Math.min(remainingTickCount, MIN_PROBE_INTERVAL_TICKS));
     }
-  }
-
-  private void probeVoter(Member voter) {
-    Clock clock = context.environment().getClock();
-    long startNanos = clock.getMonotonicNanos();
-    context
-        .eventLoop()
-        .onCompletion(
-            TailProtocol.sendProbe(context.network(), voter),
-            status ->
-                status
-                    .bounds()
-                    .ifPresent(
-                        bounds -> {
-                          LogPosition end = bounds.end().position();
-                          context
-                              .appender()
-                              .raiseKnownCommittedPosition(end, status.recoveryCount());
-                          onVoterEnd.accept(end, clock.getMonotonicNanos() - startNanos);
-                        }),
-            _ -> remainingTickCount = Math.min(remainingTickCount, MIN_PROBE_INTERVAL_TICKS));
   }
 }

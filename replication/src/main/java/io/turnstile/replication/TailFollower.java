@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * tail's event loop. Timeouts count ticks, so that a pause of this process blames no peer.
  *
  * <p>A voter subscribes only while consensus is overdue. Any other node always subscribes; it moves
- * when its upstream node fails, is silent, lags, delivers late or sends a backlog too slowly, and
- * returns to its parent in the relay tree once that is current.
+ * when its upstream node fails, is silent, lags or sends a backlog too slowly, and returns to its
+ * parent in the relay tree once that is current.
  */
 final class TailFollower implements TailSubscription.Listener {
   private static final Logger logger = LoggerFactory.getLogger(TailFollower.class);
@@ -48,12 +48,7 @@ final class TailFollower implements TailSubscription.Listener {
   private final int nodeId;
   private final Consumer<Tail.Loss> onTailLost;
   private final UpstreamPenalties penalties;
-
-  /** Of nodes that delivered late. A search after a failure ignores them, because they work. */
-  private final UpstreamPenalties delayPenalties;
-
   private final LagMonitor lagMonitor;
-  private final DelayMonitor delayMonitor;
   private final MoveBackoff backoff = new MoveBackoff();
   private final CatchUpMonitor catchUpMonitor = new CatchUpMonitor();
   private final PartialBatch partialBatch = new PartialBatch();
@@ -86,9 +81,7 @@ final class TailFollower implements TailSubscription.Listener {
     this.nodeId = nodeId;
     this.onTailLost = onTailLost;
     penalties = new UpstreamPenalties(context.environment().getClock());
-    delayPenalties = new UpstreamPenalties(context.environment().getClock());
-    lagMonitor = new LagMonitor(context, nodeId, this::recordVoterEnd);
-    delayMonitor = new DelayMonitor(context.environment().getClock());
+    lagMonitor = new LagMonitor(context.network(), context.eventLoop(), appender, nodeId);
   }
 
   /** Thread-safe. */
@@ -159,10 +152,7 @@ final class TailFollower implements TailSubscription.Listener {
   @Override
   public void onBatch(Batch batch) {
     switch (appender.appendReceived(batch)) {
-      case APPENDED, DUPLICATE -> {
-        firstRefusalTick = -1;
-        delayMonitor.recordLogEnd(batch.getEndCursor().position());
-      }
+      case APPENDED, DUPLICATE -> firstRefusalTick = -1;
       case GAP -> closeSubscription();
       case DIVERGED ->
           Objects.requireNonNull(subscription)
@@ -190,13 +180,6 @@ final class TailFollower implements TailSubscription.Listener {
     close();
     search = null;
     superviseSubscription();
-  }
-
-  private void recordVoterEnd(LogPosition voterEnd, long roundTripNanos) {
-    if (isServing && !isVoter) {
-      delayMonitor.recordProbe(voterEnd, roundTripNanos);
-      delayMonitor.recordLogEnd(getEnd().position());
-    }
   }
 
   private void updateMembership(Membership view) {
@@ -235,9 +218,6 @@ final class TailFollower implements TailSubscription.Listener {
       isUpstreamTooSlow = false;
       penalties.recordSlowness(current.getUpstream());
       startSearch(candidates, this::handleOutcome);
-    } else if (!isVoter && delayMonitor.isUpstreamDelayed()) {
-      delayMonitor.reset();
-      searchFasterUpstream(current.getUpstream());
     } else if (!isVoter && tickCount >= nextReturnTick) {
       nextReturnTick = tickCount + RETURN_INTERVAL_TICKS;
       searchBetterUpstream(current);
@@ -252,43 +232,15 @@ final class TailFollower implements TailSubscription.Listener {
     } else if (index != 0) {
       List<Member> better =
           index < 0 ? candidates.preferred() : candidates.preferred().subList(0, index);
-      searchIdealUpstream(
-          better.stream()
-              .filter(
-                  member ->
-                      isSequencer(current.getUpstream()) || !delayPenalties.isPenalized(member))
-              .toList(),
-          this::subscribe);
+      startSearch(
+          new RelayTree.Candidates(
+              better.stream().filter(member -> !penalties.isPenalized(member)).toList(), List.of()),
+          outcome -> {
+            if (outcome instanceof Outcome.Found found && found.isIdeal()) {
+              subscribe(found.upstream());
+            }
+          });
     }
-  }
-
-  /** The sequencer is never late, but its subscribers would delay every commit. */
-  private void searchFasterUpstream(Member delayed) {
-    searchIdealUpstream(
-        candidates.preferred().stream()
-            .filter(member -> member.nodeId() != delayed.nodeId() && !isSequencer(member))
-            .filter(member -> !delayPenalties.isPenalized(member))
-            .toList(),
-        upstream -> {
-          delayPenalties.recordSlowness(delayed);
-          subscribe(upstream);
-        });
-  }
-
-  private boolean isSequencer(Member member) {
-    return member.nodeId() == Objects.requireNonNull(membership).sequencerNodeId();
-  }
-
-  /** The current subscription continues unless one of {@code members} is ideal. */
-  private void searchIdealUpstream(List<Member> members, Consumer<Member> onFound) {
-    startSearch(
-        new RelayTree.Candidates(
-            members.stream().filter(member -> !penalties.isPenalized(member)).toList(), List.of()),
-        outcome -> {
-          if (outcome instanceof Outcome.Found found && found.isIdeal()) {
-            onFound.accept(found.upstream());
-          }
-        });
   }
 
   private static int findCandidateIndex(List<Member> members, TailSubscription current) {
@@ -386,7 +338,6 @@ final class TailFollower implements TailSubscription.Listener {
     subscriptionCount = getSubscriptionCount() + 1;
     silentTickCount = 0;
     isUpstreamTooSlow = false;
-    delayMonitor.reset();
     upstreamEnd = new LogPosition(Long.MAX_VALUE);
     consensusPositionAtSubscription = context.changeLog().getConsensusPosition();
     nextReturnTick = tickCount + RETURN_INTERVAL_TICKS;

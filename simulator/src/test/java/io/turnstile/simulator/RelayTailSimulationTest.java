@@ -58,7 +58,6 @@ class RelayTailSimulationTest {
     double bytesPerSecond = Double.POSITIVE_INFINITY;
     final List<CompletableFuture<?>> deliveries = new ArrayList<>();
     long linkFreeNanos;
-    Duration commitDelay = Duration.ZERO;
     long maxLagNanos;
 
     Node(Member member, Membership membership) {
@@ -83,16 +82,6 @@ class RelayTailSimulationTest {
       tail.start(
           member.nodeId(),
           loss -> simulation.reportViolation(host + " lost the tail: " + loss, null));
-    }
-
-    /** Appends {@code batch} as consensus does on a voter. */
-    void commitBatch(Batch batch) {
-      Runnable append = () -> process.runStep(() -> log.append(batch));
-      if (commitDelay.isZero()) {
-        append.run();
-      } else {
-        simulation.schedule(commitDelay, append);
-      }
     }
 
     /** Also fails the responses that are queued on the link. */
@@ -203,7 +192,9 @@ class RelayTailSimulationTest {
     for (int i = 0; i < batchesPerSecond * seconds; i++) {
       Batch batch = Batch.create(simulation.getNowNanos(), end, List.of(record));
       end = batch.getEndCursor();
-      nodes.subList(0, VOTER_COUNT).forEach(voter -> voter.commitBatch(batch));
+      nodes
+          .subList(0, VOTER_COUNT)
+          .forEach(voter -> voter.process.runStep(() -> voter.log.append(batch)));
       simulation.runFor(Duration.ofSeconds(1).dividedBy(batchesPerSecond));
     }
   }
@@ -243,56 +234,6 @@ class RelayTailSimulationTest {
           .as("index=%d", index)
           .isLessThan(800);
     }
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
-  void replicasLeaveAFollowerThatDeliversLate(int index) {
-    startNodes(index, 32, 0);
-    links.setLatencyRange(1, 2);
-    simulation.runFor(Duration.ofSeconds(1));
-    Node late = nodes.get(index);
-    assertThat(late.tail.getStatistics().subscriberCount()).isPositive();
-    late.commitDelay = Duration.ofMillis(40);
-    commitFor(2, 100, 400);
-    nodes.forEach(node -> node.maxLagNanos = 0);
-    commitFor(2, 100, 400);
-    assertThat(checkOthersAndGetLagMillis(List.of(late))).isLessThan(20);
-    assertThat(nodes.getFirst().tail.getStatistics().sentBytes()).isZero();
-  }
-
-  @Test
-  void replicasStayOffTheSequencerIfAllFollowersAreLate() {
-    startNodes(1, 32, 0);
-    links.setLatencyRange(1, 2);
-    nodes.subList(1, VOTER_COUNT).forEach(node -> node.commitDelay = Duration.ofMillis(40));
-    commitFor(10, 100, 400);
-    assertThat(checkOthersAndGetLagMillis(List.of())).isLessThan(100);
-    assertThat(nodes.getFirst().tail.getStatistics().sentBytes()).isZero();
-  }
-
-  @ParameterizedTest
-  @ValueSource(doubles = {0.5, 3, 20})
-  void jitterMovesNoReplica(double maxLatencyMillis) {
-    startNodes(1, 32, 0);
-    links.setLatencyRange(maxLatencyMillis / 4, maxLatencyMillis);
-    simulation.runFor(Duration.ofSeconds(1));
-    commitFor(10, 100, 400);
-    assertThat(nodes).allMatch(node -> node.tail.getStatistics().subscriptionCount() <= 1);
-  }
-
-  @Test
-  void replicaThatStallsKeepsItsParent() {
-    startNodes(1, 32, 0);
-    links.setLatencyRange(1, 2);
-    Node replica = nodes.getLast();
-    long subscriptionCount = replica.tail.getStatistics().subscriptionCount();
-    for (int millis = 0; millis < 10_000; millis += 70) {
-      simulation.schedule(Duration.ofMillis(millis), () -> replica.process.setPaused(true));
-      simulation.schedule(Duration.ofMillis(millis + 50), () -> replica.process.setPaused(false));
-    }
-    commitFor(10, 100, 400);
-    assertThat(replica.tail.getStatistics().subscriptionCount()).isEqualTo(subscriptionCount);
   }
 
   @Test
