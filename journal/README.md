@@ -51,9 +51,11 @@ decision; [docs/](../docs/) describes the present. Entries on single bugs are in
 - [The CPU time of the peer and log threads](peer-threads.md)
 - [Where a transaction's CPU time goes](request-cost.md)
 - [From 20,000 to 40,000 transactions a second on twelve 4-core machines](write-throughput.md)
+- [A node whose host withholds its cores](slow-host.md)
 - [The latency of a strict read](strict-reads.md)
 - [Read indexes through the relay tree](read-index-tree.md)
 - [A strict read during the sale](strict-read-latency.md)
+- [Why new replicas miss their share of strict reads](read-convoys.md)
 - [Autocommit writes without a read index, and retries inside the node](session-retry.md)
 - [Outcomes and results that were not true](reported-outcomes.md)
 
@@ -65,6 +67,7 @@ decision; [docs/](../docs/) describes the present. Entries on single bugs are in
 - [Writers that wait for a faulty node or a long refresh](blocked-writers.md)
 - [One streaming operator for row locks](streaming-locks.md)
 - [Validating the end of a `SKIP LOCKED` result](skip-locked-phantoms.md)
+- [The speed of a validated, ordered `SKIP LOCKED`](skip-locked-latency.md)
 - [Every lock holder is validated, and table locks wait for row locks](lock-validation.md)
 - [A lost explicit lock fails the commit](lock-epochs.md)
 - [Advisory locks](advisory-locks.md)
@@ -95,6 +98,7 @@ decision; [docs/](../docs/) describes the present. Entries on single bugs are in
 
 - [Where the time goes on separate machines](time-account.md)
 - [Where the time goes on one machine](time-account-one-machine.md)
+- [Joining 50 GB under load](join-50-gb.md)
 - [The bulk path: from file to file](bulk-path.md)
 - [A joiner's CPU](joiner-cpu.md)
 - [From process start to the first copied byte](process-start.md)
@@ -128,6 +132,7 @@ decision; [docs/](../docs/) describes the present. Entries on single bugs are in
 - [The store's cost in the first minutes of a sale](sale-storage-cost.md)
 - [Reads of a table that exceeds memory](cold-reads.md)
 - [Where a write of `shop` spends its time](shop-account.md)
+- [The bytes that a staged load writes](staged-load-bytes.md)
 - [Scans over deleted rows](deleted-rows.md)
 - [Range deletions that do not stop the apply](deferred-deletions.md)
 - [Freeing the space of dead rows](space-reclamation.md)
@@ -147,6 +152,7 @@ decision; [docs/](../docs/) describes the present. Entries on single bugs are in
 - [SQL executor, catalog and sequences](sql-executor.md)
 - [The read path: key gaps, a row cache and read-ahead](sql-read-path.md)
 - [Planner statistics, and long key lists](planner-statistics.md)
+- [Results that depend on the plan](plan-dependent-results.md)
 - [Spilling queries to disk](query-spilling.md)
 - [`UPDATE` and `DELETE` in bounded memory and linear time](streaming-modifications.md)
 - [`pg_stat_statements` and `EXPLAIN ANALYZE`](statement-statistics.md)

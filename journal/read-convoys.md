@@ -36,7 +36,7 @@ The first and the fifth row are remainders. The trace counted reads, so the tota
 | 1 | **Statements that a snapshot resumes have their own queue,** and a runner alternates between the two. It polls the sockets after each such statement |
 | 2 | **For 30 s after it begins to serve,** a replica with clients runs statements at nice -5, apply at -10 and the commit path at -15, and compaction and C2 under `SCHED_IDLE`. That needs the right to raise a priority |
 | 3 | **The followers' budget lasts for a second** after their last poll |
-| 4 | **A replica leaves a late parent** again. The [removed rule](relay-tree.md#a-parent-that-keeps-up-but-is-late) now has its own penalties, which a search after a failure ignores, and so does a replica on the sequencer |
+| 4 | Not kept: **a replica leaves a late parent** again. The [removed rule](relay-tree.md#a-parent-that-keeps-up-but-is-late) now has its own penalties, which a search after a failure ignores, and so does a replica on the sequencer |
 
 None changes a message, or what a read must wait for.
 

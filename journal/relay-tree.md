@@ -108,7 +108,7 @@ A replica returns to its parent when the penalty ends, after 4 s at first, and i
 
 An independent tester then found a cost. The rule shares its penalties with the search after a failure. After minutes with several late followers, the death of a parent put up to 9 of 29 replicas on the sequencer,
 for up to two minutes; without the rule it put none there. So it is removed: its gain is not shown to be 5%. Another attempt needs penalties of its own, and a run with a follower that is slowed on purpose.
-It has since [returned](read-convoys.md) with such penalties.
+A [second attempt](read-convoys.md) with such penalties gained nothing either.
 
 ## When the tail is lost
 
