@@ -45,6 +45,20 @@ These were each added to 1 and 2, and not kept. The first variant of a run was t
 | Twice the spare candidates | 13,437; 11,374; 11,604 | No gain |
 | No admission queue | 12,849; 11,710; 11,570 | Conflicts fell to 1%, but a commit took 10 ms. That pointed to the ranges |
 
+A second measurement had changes 2 and 3, and a narrower change 1 that counts only a write made under a lock. That one passed the script of the bug, and was not adopted.
+Stolen time was 112, 164 and 17 CPU seconds in the three runs, and 11, 118 and 89 in those of 0.4.0, so only the variants within one run are comparable.
+
+| Variant, in the order of a run | Writes a second | Ranges for a hold | Admission, ms |
+|---|---|---|---|
+| 1, 2 and 3 | 13,284; 11,576; 14,795 | 6 | 12.7 |
+| Without 3 | 12,642; 9,995; 14,556 | 85 | 13.4 |
+| 1, 2 and 3, and an admission limit of 32 | 17,338; 12,734; 19,478 | 5 | 0 |
+| 1, 2 and 3 again | 9,257; 11,543; 14,575 | 6 | 13.7 |
+| 0.4.0, in separate runs | 17,733; 13,269; 12,833 | | |
+
+The gain of change 3 is within the noise at the default limit. **What remains is the admission queue,** whose limit follows the processor count, which a small `--memory` caps. A limit of 32
+gained 10% to 32%. It was not measured with more clients or on few processors, where the limit prevents a collapse, so the default is unchanged. **The present code, with only changes 2 and 3, was not measured.** Its nearest figure is "Only 2".
+
 Two options were rejected by reasoning. Exempting a row that is only written during the statement, or one that an uncommitted write makes match, admits write skews that PostgreSQL aborts.
 Forwarding the changed rows' values would save the refresh, which took only 0.5 ms.
 
