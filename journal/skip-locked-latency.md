@@ -45,7 +45,8 @@ These were each added to 1 and 2, and not kept. The first variant of a run was t
 | Twice the spare candidates | 13,437; 11,374; 11,604 | No gain |
 | No admission queue | 12,849; 11,710; 11,570 | Conflicts fell to 1%, but a commit took 10 ms. That pointed to the ranges |
 
-A second measurement had changes 2 and 3, and a narrower change 1 that counts only a write made under a lock. That one passed the script of the bug, and was not adopted.
+A second measurement had changes 2 and 3, and a narrower change 1 that counts only a write made under a lock. That one passed the script of the bug, and was not adopted,
+because no independent tester had tried it. Commit `4db7c88c` has it.
 Stolen time was 112, 164 and 17 CPU seconds in the three runs, and 11, 118 and 89 in those of 0.4.0, so only the variants within one run are comparable.
 
 | Variant, in the order of a run | Writes a second | Ranges for a hold | Admission, ms |

@@ -8,6 +8,6 @@
 path: after a large transaction has committed, it moves each staged row to its table's key, and `verify` rewrites rows too.
 
 **Fix.** That rule is removed. Such a candidate is reported as changed, and the statement reads it again. Excluding the node's writes from the rule
-would keep its gain of about a fifth on `hot-event`, but would make each future internal writer a possible wrong answer.
+would keep its gain of about a fifth on `hot-event`, and is [untested but built](../skip-locked-latency.md#measurements).
 
 **Test.** `LockingTest.candidateWithAnUncommittedInternalWriteIsChangedAndNotLocked`.
