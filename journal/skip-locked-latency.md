@@ -15,8 +15,8 @@ Temporary counters showed two other causes.
 
 ## Changes
 
-1. **A row is locked until a client can see its write commit,** as in PostgreSQL. The sequencer releases locks when it appends a commit. It now reports a candidate as locked if its last write follows
-   the read index, which includes early replies. The grant then waits for no uncommitted write.
+1. **A row is locked until a client can see its write commit,** as in PostgreSQL. The sequencer releases locks when it appends a commit. It now reports a candidate as locked if its last write was made under a lock and follows
+   the read index, which includes early replies. The grant then waits for no other buyer's commit. The first version counted every write, and [hid free rows](bugs/skip-locked-omits-moved-rows.md).
 2. **A write whose results await validation scans the node's own snapshot,** without a read index. Since the whole result is validated, the snapshot's age decides only how often it conflicts. Three cases keep
    the read index. An error can come from a stale candidate, so the statement runs again on a strict snapshot. Advisory locks would outlast a stale run. And a sequencer of 0.4.0 reports changed
    rows as locked, so this waits for `finalize`.

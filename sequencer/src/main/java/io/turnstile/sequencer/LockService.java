@@ -262,8 +262,9 @@ final class LockService {
         continue;
       }
       long writePosition = checker.findLastWrite(candidates[i], lock.snapshotPosition());
-      if (writePosition > lastVisiblePosition) {
-        // No client can have seen that write commit, so its transaction still has the row locked.
+      if (writePosition > lastVisiblePosition
+          && checker.wasWrittenUnderLock(candidates[i], writePosition)) {
+        // No client can have seen that write commit, so its transaction's lock still counts.
         continue;
       }
       position = Math.max(position, writePosition);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.turnstile.log.KeyRange;
 import io.turnstile.log.LogPosition;
+import io.turnstile.log.Mutation;
 import io.turnstile.testing.Simulation;
 import io.turnstile.transaction.TransactionException.Reason;
 import java.time.Duration;
@@ -144,6 +145,30 @@ final class LockingTest {
         .isEqualTo(new Transaction.Selection(List.of(1), List.of(0)));
   }
 
+  /** The move of a published stage writes rows in this way. */
+  @ParameterizedTest(name = "followsLockedWrite={0}")
+  @ValueSource(booleans = {false, true})
+  void internalWriteDoesNotLockACandidate(boolean followsLockedWrite) {
+    Transaction buyer = cluster.beginStrict(1);
+    if (followsLockedWrite) {
+      simulation.await(startSlowWrite());
+    }
+    cluster.fsyncMicros = 500_000;
+    var write = new Mutation(Mutation.Kind.PUT, FIRST_KEY, encodeValue(1));
+    CompletableFuture<?> commit =
+        cluster
+            .nodes
+            .get(2)
+            .origin
+            .getSystemCommits()
+            .commit(0, plan -> plan.addStoredWrite(write));
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(commit).isNotDone();
+
+    assertThat(simulation.await(buyer.lockAvailable(List.of(FIRST_KEY), 1)).changedIndexes())
+        .containsExactly(0);
+  }
+
   /** The writer's origin can learn of the commit before the sequencer does. */
   @Test
   void candidateIsNotLockedAfterAnEarlyReplyToItsWrite() {
@@ -158,7 +183,7 @@ final class LockingTest {
   }
 
   private CompletableFuture<LogPosition> startSlowWrite() {
-    Transaction writer = cluster.beginStrict(2);
+    Transaction writer = beginAndLock(2, FIRST_KEY);
     writer.put(FIRST_KEY, encodeValue(1));
     cluster.fsyncMicros = 500_000;
     CompletableFuture<LogPosition> commit = writer.commit();

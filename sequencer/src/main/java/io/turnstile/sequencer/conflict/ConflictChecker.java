@@ -69,6 +69,12 @@ public final class ConflictChecker {
     recentValues.recordWrite(keyHash, position, mutation);
   }
 
+  /** Returns whether {@link #retainValue} has kept the key's write at {@code position}. */
+  public boolean wasWrittenUnderLock(long keyHash, long position) {
+    ForwardedValue value = recentValues.findValue(keyHash);
+    return value != null && value.position() == position;
+  }
+
   /**
    * Compares the commit's reads with the window. An older snapshot also needs {@link
    * #addEvictedConflicts}.

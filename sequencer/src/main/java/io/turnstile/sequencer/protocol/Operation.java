@@ -83,7 +83,7 @@ public sealed interface Operation {
 
   /**
    * Locks the first {@code count} candidates that are free and have no known write after the
-   * snapshot. A written key is not free until a client can see the write's commit.
+   * snapshot. A lock under which a key was written can last until a client can see that commit.
    *
    * @param relations as in {@link Lock}
    */
