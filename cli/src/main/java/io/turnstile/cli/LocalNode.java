@@ -1,5 +1,6 @@
 package io.turnstile.cli;
 
+import io.turnstile.runtime.SystemDisk;
 import io.turnstile.transport.Address;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -133,7 +134,7 @@ public final class LocalNode {
     }
     Path statusFile = Path.of("/proc", pid, "status");
     while (signalName.equals("STOP")
-        && Files.exists(statusFile)
+        && new SystemDisk().exists(statusFile)
         && RUNNING_STATE.matcher(Files.readString(statusFile)).find()) {
       Thread.sleep(1);
     }
