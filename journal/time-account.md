@@ -188,7 +188,16 @@ Against 27.9 to 32.0 s, its best run takes 3.1 to 3.5 times as long, at a tenth 
 
 ## Final account: `00f991d8`
 
-Three runs alternated with 0.3.1 on a fourth set of machines; [the manual](../docs/benchmarks.md#twenty-joins-during-the-sale) has all six. The existing nodes lost one to two cores on average to their hosts, and some lost five.
+Three runs alternated with 0.3.1 on a fourth set of machines; links carried about 375 MB/s. The existing nodes lost one to two cores on average to their hosts, and some lost five.
+
+| Version | Snapshot | Half, 90%, last joiner | Floor | txn/s in the joins | Write p99: control, joins | Stolen cores: worst node, joiner | Joiners at capacity | Refused writes | Peak txn/s |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.4.0 (`00f991d8`) | 6.3 GB | 26.2, 43.8, **69.8 s** | 17.0 s | 38,200 | 14.0, 30.0 s | 4.2, 1.7 | 9 | 7,911 | 43,000 |
+| 0.3.1 | 7.5 GB | 28.6, 36.1, 55.5 s | 19.2 s | 40,000 | 0.8, 2.6 s | 2.3, 1.3 | 1 | 0 | 72,200 |
+| 0.4.0 | 6.5 GB | 25.2, 35.3, **46.0 s** | 17.8 s | 40,500 | 6.5, 5.8 s | 1.3, 2.0 | 10 | 0 | 72,500 |
+| 0.3.1 | 7.7 GB | 29.5, 43.5, 51.2 s | 20.8 s | 40,000 | 0.9, 0.9 s | 3.0, 1.7 | 1 | 0 | 58,100 |
+| 0.4.0 | 6.7 GB | 24.1, 28.5, **47.3 s** | 18.2 s | 40,300 | 1.9, 3.1 s | 2.7, 1.4 | 5 | 61,365 | 38,300 |
+| 0.3.1 | 7.9 GB | 35.9, 39.8, 49.5 s | 21.7 s | 37,600 | 26.6, 29.9 s | 4.8, 1.9 | 0 | 82,138 | 47,900 |
 
 | | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
@@ -279,3 +288,75 @@ One checked run of `5b5b282c` at 15,000 txn/s, with all twelve nodes capped in b
 
 No node's backlog grew. A source that was uploading sent 14 to 15 MB/s, its whole link. But a group copies four shards at a time, each from one source, so only four links are in use.
 The copy's 50 MB/s are 87% of the spare rate of four links, half of that of the seven nodes that do not vote, and a third of that of all twelve.
+
+### Five minutes on narrow links
+
+That copy was too short, so one checked run of `82ac1042` capped the seven sources at 60 Mbit/s and the voters at 120, again at 15,000 txn/s. The joins took 331 s.
+No backlog grew from their first quarter to their last, no write was refused, and write p50 rose from 11 to 13 ms. An uploading source mostly sent 7.3 to 7.5 MB/s, its whole link. The copy's 22 MB/s are about 80% of the spare rate of four links, and under half of that of all seven.
+
+**One source's writers fell 8.9 s behind, and recovered within 30 s.** Leadership moved just as that node began to upload. It then offered its link up to twice the cap, and resent up to 280 segments a second, while its file threads were nearly idle.
+It lost its session four more times. So the link probably dropped packets, which pacing does not see; whether the bytes were buffered uploads or tails for joiners is not determined. Two shorter episodes had a p99 of 2 and 4 s.
+
+## 0.4.1 after the changes for speed: `48b2511e`
+
+These runs alternated with 0.4.0 on another set of machines, with default settings. The commit still has the move away from a late parent, which `58ffea96` removed.
+A second reference set-up ran `shop` at the same time, and may have shared hosts with this one. The hosts were the most loaded so far, and **every run refused writes**. All histories were right.
+The third run of 0.4.0 was stopped during its checks, when the machine time ran out, and has no report; its joins had taken about 51 s.
+
+| | 1: `48b2511e` | 2: 0.4.0 | 3: `48b2511e` | 4: 0.4.0 | 5: `48b2511e` |
+|---|---|---|---|---|---|
+| Time to serve; limit | **55.0; 19.8 s** | **56.1; 21.5 s** | **43.6; 21.2 s** | **41.3; 20.8 s** | **57.2; 21.8 s** |
+| The limit's snapshot and link, less 3.8 to 4.6 MB/s of log | 6,308 MB, 323 MB/s | 6,311 MB, 298 MB/s | 6,521 MB, 312 MB/s | 6,532 MB, 318 MB/s | 6,698 MB, 311 MB/s |
+| Process start ends: half, 90%, last | 1.7, 2.5, 3.3 s | 1.8, 2.4, 3.5 s | 1.6, 2.1, 2.8 s | 1.6, 2.3, 3.2 s | 1.6, 2.4, 3.6 s |
+| Copy ends | 30.9, 37.0, 51.7 s | 29.2, 39.6, 54.6 s | 29.9, 33.1, 42.4 s | 31.3, 36.6, 40.1 s | 33.2, 37.0, 55.1 s |
+| Catch-up ends | 31.2, 37.6, 54.8 s | 29.4, 40.4, 55.9 s | 30.1, 33.5, 43.4 s | 31.7, 37.1, 41.2 s | 33.5, 37.2, 57.1 s |
+| First read | 31.3, 37.8, 55.0 s | 29.5, 40.6, 56.1 s | 30.2, 33.7, 43.6 s | 31.9, 37.3, 41.3 s | 33.6, 37.4, 57.2 s |
+| Cores of the first 18 until each serves: tunnels; TCP and TLS; other work | 1.3; 0.4; 1.1 | 1.3; 0.4; 1.1 | 1.3; 0.4; 1.1 | 1.3; 0.4; 1.0 | 1.3; 0.4; 1.0 |
+| Waiting for the host; the disk; peers | 0.7; 0.07; 0.5 | 0.6; 0.04; 0.6 | 0.6; 0.06; 0.5 | 0.6; 0.10; 0.5 | 0.6; 0.13; 0.5 |
+| Why the last was last: stolen cores of four | 1.8 | 2.1 | 1.5 | 1.0, and a task awaited its disk 40% of the time | 2.0 |
+| txn/s: control, joins | 36,300; 39,300 | 40,000; 35,100 | 38,500; 36,000 | 37,500; 37,100 | 34,900; 33,100 |
+| A write in the joins: p50, p99 | 15 ms, 29 s | 1.7, 30 s | 134 ms, 30 s | 25 ms, 30 s | 8.5, 30 s |
+| Refused writes: in the joins, in all | 0; 28,714 | 0; 53,677 | 0; 28,381 | 7,495; 80,086 | 19,187; 104,061 |
+| Cores of an existing node: busy; stolen; idle | 3.2; 2.0; 2.8 | 2.7; 2.2; 3.0 | 3.0; 2.1; 2.8 | 3.1; 2.1; 2.7 | 2.8; 2.4; 2.8 |
+| Its statement threads: running; waiting for a core | 0.9; 1.6 | 0.8; 1.7 | 0.9; 1.7 | 0.9; 1.8 | 0.8; 1.8 |
+| Its round trip in the joins | 9.4 ms | 11.2 ms | 9.9 ms | 11.7 ms | 10.2 ms |
+| Joiners at capacity; their reads' p50, p99 | 8; 0.6, 13 s | 2; 3.8, 23 s | 2; 1.0, 12 s | 0; 2.9, 23 s | 0; 4.2, 19 s |
+| A joiner's statement threads meanwhile: running; waiting | 0.8; 1.7 | 0.7; 2.0 | 0.8; 1.5 | 0.6; 2.0 | 0.7; 1.5 |
+| The existing nodes' reads meanwhile: p50, p99 | 0.1, 15 s | 1.5, 11 s | 0.2, 14 s | 0.9, 14 s | 3.3, 11 s |
+| Peak txn/s; stolen cores meanwhile | 49,800; 1.8 | 47,200; 2.1 | 48,100; 1.7 | 33,200; 2.2 | 50,000; 2.0 |
+
+**The joins are unchanged:** the median joiner took 1.42 to 1.58 times the limit, against 1.37 and 1.53, and the last 2.1 to 2.8 times, against 2.0 and 2.6.
+The new replicas' p99 and the peak were better in both complete pairs, but the existing nodes also lost less to their hosts in three of those four windows, so that shows no gain.
+
+### The shop
+
+The runs should have alternated, but I loaded 0.4.0's data under other ports, and its nodes rightly waited as moved copies in two runs. So there is one run of 0.4.0, after two of `48b2511e`. All three refused writes, and their histories were right.
+
+| | `48b2511e` | `48b2511e` | 0.4.0 |
+|---|---|---|---|
+| Time to serve; limit | **41.5; 17.1 s** | **36.0; 22.0 s** | **32.1; 16.9 s** |
+| First read: half, 90%, last | 38.8, 40.8, 41.5 s | 31.0, 33.0, 36.0 s | 29.5, 29.8, 32.1 s |
+| Control: txn/s; us for a write; stolen cores | 27,100; 1,720; 1.8 | 26,200; 1,630; 1.5 | 30,400; 1,450; 0.9 |
+| Joins: the same | 26,600; 1,720; 1.3 | 26,700; 1,770; 1.5 | 27,300; 1,660; 1.5 |
+| Peak: the same | 32,400; 1,490; 1.3 | 30,200; 1,790; 1.1 | 29,500; 1,530; 1.9 |
+| Cores of a node in the joins: busy; stolen; idle for the disk; idle | 4.6; 1.3; 0.5; 1.6 | 4.6; 1.5; 0.3; 1.5 | 4.6; 1.5; 0.9; 1.0 |
+| Its statement threads: running; waiting for a core | 2.3; 7.4 | 2.2; 7.5 | 2.2; 10.4 |
+
+In the joins, at equal stolen time, a write cost 3 to 6% more than with 0.4.0. One run cannot tell that from the hosts' variation. Earlier builds of 0.4.0 had done much better on other hosts:
+
+| Version | txn/s before, during the joins | Closed-loop peak | Node CPU for a write | Stolen cores a node | Snapshot | First, last joiner | Floor |
+|---|---|---|---|---|---|---|---|
+| 0.4.0 (`49440d72`) | 37,700; 38,200 | 41,200 | 1.2 ms | 0.6 to 1.0 | 5.4 GB | 20.1, 22.7 s | 10.9 s |
+| 0.4.0 (`8d3fafae`), without joiners | 38,200 | 46,300 | 1.1 ms | 0.4 to 0.5 | | | |
+
+**A starved source delayed all twenty joiners in the first run.** It lost 4.4 of its eight cores and uploaded 8 to 18 MB/s, where the others reached 60 to 100, so the joiners waited about 12 s for its last shard.
+Its file threads waited for a core, but it sent 77 MB/s in the last seconds with as few cores, so the pacing may have taken those waits for a queue. That is not established. In the run of 0.4.0, the joiners also waited about 5 s for one source.
+
+## What stands in the way at 0.4.1
+
+| Target | Result | In the way |
+|---|---|---|
+| 40,000 txn/s on slow hosts | Missed in four of five runs | Latency. Every node that lost over three cores in the joins had a median latency of 6.9 s or more. The nodes idle on 2.8 cores, but their round trip is 9 to 10 ms, and a write needs [one and a half of them](slow-host.md), besides its wake-ups, within 19 ms. The only run that held the rate had 4.9 ms. |
+| All twenty at capacity within 5 s | 8, 2 and 0 in the whole window | [The read index](read-convoys.md) needs one and a half round trips too. The joiners idle on a core, and the existing nodes did not carry the same reads either. |
+| `shop` at 40,000 txn/s and 1,000 us | 26,700 txn/s and 1,720 to 1,770 us | [Cold reads](shop-account.md). At that cost a node needs 5.8 cores for its share, and its tunnels and writers about one more. The hosts left it 6.6 on average, and under 5 in the worst case. |
+| The last joiner within twice the limit | 2.0 to 2.8 times in five runs | Hosts. The first eighteen idle on only half a core, and the last lost 1.5 to 2.0 of four. A replica's work cannot move. |
