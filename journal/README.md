@@ -99,6 +99,7 @@ decision; [docs/](../docs/) describes the present. Entries on single bugs are in
 - [Where the time goes on separate machines](time-account.md)
 - [Where the time goes on one machine](time-account-one-machine.md)
 - [Joining 50 GB under load](join-50-gb.md)
+- [Suspected faults of joins under load](suspected-join-faults.md)
 - [The bulk path: from file to file](bulk-path.md)
 - [A joiner's CPU](joiner-cpu.md)
 - [From process start to the first copied byte](process-start.md)
