@@ -241,6 +241,7 @@ decision; [docs/](../docs/) describes the present. Entries on single bugs are in
 - [Measuring overload and a login storm](overload-benchmark.md)
 - [The figures of release 0.2.0](figures-0.2.0.md)
 - [The figures of release 0.4.0](figures-0.4.0.md)
+- [The figures of release 0.4.1](figures-0.4.1.md)
 - [The main job beside 0.2.0](main-job-0.3.0.md)
 
 ## Replaced by an own Raft core

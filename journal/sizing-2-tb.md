@@ -34,7 +34,7 @@ By extrapolation, 2 TB with `--memory 128GiB` behaves like the second row. At 40
 | 15 to 60, while dead rows are removed from the last level | 1.47 to 1.57 KB | 61 MB/s | 95% |
 
 `HASH_DURATION=150s benchmarks/scale_model.sh NEW_DIRECTORY 20GiB 65000` splits 11.7 GB into that many files, and runs nodes with `--memory 4GiB` under
-`ulimit -n 4096`. That is the largest size that has run. In one run of release 0.2.0 on a busy machine, a restart took 4.8 s, an empty join 54 s and a join with old files 16 s,
+`ulimit -n 4096`. The largest size that has run is [53.7 GB, in about 5,000 files](join-50-gb.md). In one run of this script with release 0.2.0 on a busy machine, a restart took 4.8 s, an empty join 54 s and a join with old files 16 s,
 with under 420 descriptors.
 
 The figures of `ShopModelBenchmark` take `-DintervalCount=60` and a few minutes. `-Dscale=1 -DnodeMB=5300 -DmemoryMiB=1638 -DintervalSeconds=200 -DintervalCount=3`

@@ -58,7 +58,10 @@ Stolen time was 112, 164 and 17 CPU seconds in the three runs, and 11, 118 and 8
 | 0.4.0, in separate runs | 17,733; 13,269; 12,833 | | |
 
 The gain of change 3 is within the noise at the default limit. **What remains is the admission queue,** whose limit follows the processor count, which a small `--memory` caps. A limit of 32
-gained 10% to 32%. It was not measured with more clients or on few processors, where the limit prevents a collapse, so the default is unchanged. **The present code, with only changes 2 and 3, was not measured.** Its nearest figure is "Only 2".
+gained 10% to 32%. It was not measured with more clients or on few processors, where the limit prevents a collapse, so the default is unchanged.
+
+**The present code, with only changes 2 and 3, has 0.56 of 0.4.0's rate:** 20,049, 19,226 and 18,312 writes a second at `fed15ab3`, against 34,814, 34,098 and 31,423, with a p99 of 26 to 29 ms against 13 to 14.
+[These alternating runs](figures-0.4.1.md#the-mixes) used another VM and `--memory 4GiB`, and followed 28 s of `sale`, so only their ratio is comparable with the tables above.
 
 Two options were rejected by reasoning. Exempting a row that is only written during the statement, or one that an uncommitted write makes match, admits write skews that PostgreSQL aborts.
 Forwarding the changed rows' values would save the refresh, which took only 0.5 ms.
